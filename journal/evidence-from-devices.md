@@ -1,6 +1,6 @@
 # Evidence for what the status says of devices
 
-Four answers were given for want of bad news, or an alarm for want of good news. Each now rests on something that was seen. None needs a level: hosts of 0.7.0 skip the new fields, and are then treated as before.
+Five answers were given for want of bad news, or an alarm for want of good news. Each now rests on something that was seen. None needs a level: hosts of 0.7.0 skip the new fields, and are then treated as before.
 
 ## A standby's UDP port 2222
 
@@ -26,10 +26,18 @@ With `originator = "host"` nothing is tested, since every takeover trips the ada
 |---|---|
 | Keep every new connection out of service for 12.5 s | Each start and each trip would cost that, where ten periods do now |
 | Read the Identity object's status, or the output assembly | Untried. With no hardware to try, a device that reports it wrongly would stop a sound line |
-| A configured echo word | Untried. It is the only proof of the inputs' age too, but needs a device that echoes, and a program can do it today |
+| A configured echo word | Untried. It would prove the inputs' age too, but needs a device that echoes, and a program can do it today |
 | An alarm after a timeout, and no service after a connection that ended just when a starved one would | Chosen. The program runs blind for 10 s once, under an alarm |
 
 The first connection of a run has no alarm, since every start would have one.
+
+## The age of an adapter's inputs
+
+A queue that grew let the program run on inputs that were 3.2 s old, under a `watchdog` of 0.3 s. Their numbers show that they have fallen behind, but those of an adapter whose timer is slow do too.
+The answer to a TCP handshake waits in the same queue, or in one of lower priority. So a quick answer, even a refusal, clears the lag, and otherwise the inputs are dated by it. In the same experiment the oldest were then 0.6 s old.
+
+The first 200 ms of lag are not counted. At a period of 2 ms a sound adapter would otherwise have 12 ms for a handshake, and one lost packet would trip it.
+Learning each adapter's true interval would spare a slow one its handshakes, at most one in a quarter of `watchdog` and 50 ms. It was not built, since one stall would teach too long an interval, and hide a queue from then on.
 
 ## Rebooted couplers
 
