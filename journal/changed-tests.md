@@ -571,4 +571,4 @@ The new tests of held rings ask only for a start, since that part of their fix w
 - The expected failure of a command's event demanded a second copy of it. It now demands that the answer says there is none. That of a lock in a takeover demands "locked" or "may be locked" at every quarter of a period, and "locked" at the end.
 - The page's tests take a headline that tells of missed periods for "all is well", since a busy machine causes those. The page showed them before too, below the headline.
 - `Report.GivesTheLongestWaitInTimeAndInPeriods` demands both waits, in the other order. The tests of resets demand "Released".
-- `KnownBugLease.AHostThatLosesFewPacketsSeldomStopsTheLine` now fails if its bug grows.
+- `Lease.AHostThatLosesFewPacketsSeldomStopsTheLine` has its bound at 5% again, and one at 1%, since [lost answers](lost-answers.md) are now found.

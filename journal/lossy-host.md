@@ -50,7 +50,7 @@ The host cannot tell a lost answer from a held request. So a connection that has
 |---|---|
 | Repeat only reads | Two of an exchange's three requests are writes, so most losses would still trip |
 | Send a read behind the request, or half close, so that the device's TCP sees the gap | It keeps order. But a slow device that takes one request at a time, or closes at once, would trip. It needs trials on real devices |
-| Repeat once the device's sequence number shows that its answer has left | It keeps order, but a socket does not show that number |
+| Repeat once the device's sequence number shows that its answer has left | It keeps order, but we thought that a socket does not show that number. It does, and this was [built later](lost-answers.md) |
 
 ## What it costs
 

@@ -109,10 +109,9 @@ TEST(KnownBugLease, AStallInADrainAddsNoPause) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap, 1.5), "gap");
 }
 
-TEST(KnownBugLease, AHostThatLosesFewPacketsSeldomStopsTheLine) {
-  const int stops = stops_at_loss(0, 0.05, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stops, 2), "stops");
-  EXPECT_LE(stops, 75) << "the known bug has grown";
+TEST(Lease, AHostThatLosesFewPacketsSeldomStopsTheLine) {
+  EXPECT_EQ(stops_at_loss(0, 0.01, 3s), 0);
+  EXPECT_LE(stops_at_loss(0, 0.05, 3s), 2);
 }
 
 TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {

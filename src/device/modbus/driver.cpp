@@ -182,7 +182,8 @@ void Driver::ask(Request request, Instant until, Instant now) {
 }
 
 void Driver::take(const Outcome& outcome, Instant now) {
-  if (!outcome.answer.empty() || outcome.kind == Outcome::unsent) silent_since_ = kNever;
+  if (!outcome.answer.empty() || outcome.kind == Outcome::unsent || outcome.kind == Outcome::lost)
+    silent_since_ = kNever;
   if (outcome.was_answered()) debt_.note_answer(now);
   if (outcome.kind == Outcome::refused && !is_exception(outcome.answer)) ++dropped_;
   if (outcome.has_failed() && !outcome.was_answered()) disconnect();
@@ -218,7 +219,7 @@ void Driver::fail(const Outcome& outcome, Instant now) {
   hurry();
   rivals_.forget();
   look_ends_at_ = kNever;
-  if (outcome.kind == Outcome::interrupted) return;
+  if (outcome.was_reset()) return;
   quick_exchanges_ = 0;
   is_in_service_ = false;
   recovery_ = {.is_due = true, .cause = outcome.cause, .was_only_late = is_late};

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "device/lost_bytes.hpp"
 #include "device/modbus/request.hpp"
 
 namespace vplc::modbus {
@@ -16,6 +17,12 @@ constexpr Duration kBetweenProbes = std::chrono::milliseconds(200);
 constexpr Instant kAtOnce = Instant::min();
 /// A device that has taken no connection by then is left to TCP.
 constexpr Duration kLatestRelief = std::chrono::milliseconds(500);
+
+/// The waits before its looks for a lost answer, in times of User::reconnect_after. With the
+/// default `watchdog`, those are quarters of a period. Each look prompts what the next one finds.
+constexpr std::array kSearches{3, 1, 2, 2, 4, 4};
+/// Any other answer is longer.
+constexpr std::size_t kExceptionBytes = kHeaderBytes + 3;
 
 std::string text_of(int error) {
   return std::system_category().message(error);
@@ -74,7 +81,7 @@ void Line::User::enter(Stage stage) {
 void Line::User::await(device::Waits& waits) const {
   waits.until(due());
   if (!line_->is_open()) return;
-  waits.until(relief_due());
+  waits.until(std::min(relief_due(), search_due()));
   if (relief_) waits.add(relief_->descriptor(), POLLOUT);
   const bool connects = line_->connect_by_ != kNever;
   if (connects || stage_ == Stage::sent)
@@ -94,6 +101,7 @@ Instant Line::User::due() const {
 std::optional<Outcome> Line::User::step(device::Waits& waits, Instant now, std::uint64_t& dropped) {
   line_->serve(waits, now, dropped);
   seek_relief(waits, now);
+  search(waits);
   while (now >= due()) {
     if (!line_->is_open() || stage_ == Stage::answered) return conclude(now);
     if (stage_ == Stage::sent) return look_again(now, dropped);
@@ -133,6 +141,28 @@ void Line::User::seek_relief(device::Waits& waits, Instant now) try {
   }
 } catch (const std::system_error&) {
   relief_ = nullptr;
+}
+
+Instant Line::User::search_due() const {
+  // With an earlier request open, the bytes that are missing could be its answer.
+  if (reconnect_after_ == Duration() || stage_ != Stage::sent || !line_->is_open() ||
+      line_->owed_ != 1 || searches_ == kSearches.size()) {
+    return kNever;
+  }
+  return std::max(sent_at_, searched_at_) + reconnect_after_ * kSearches.at(searches_);
+}
+
+void Line::User::search(const device::Waits& waits) try {
+  if (waits.woke_at() < search_due()) return;
+  ++searches_;
+  searched_at_ = waits.woke_at();
+  const std::size_t missing = device::seek_lost_bytes(line_->connection_->descriptor());
+  // A refusal must be heard, since it locks a device that stays safe.
+  if (missing <= kExceptionBytes || missing > MODBUS_TCP_MAX_ADU_LENGTH) return;
+  line_->has_lost_answer_ = true;
+  line_->close("its answer was lost");
+} catch (const std::system_error& error) {
+  line_->close(error.code().message());
 }
 
 void Line::User::begin_probe(Instant now) {
@@ -188,6 +218,8 @@ void Line::User::send(Instant now) try {
     return;
   }
   line_->sent_ = number_;
+  ++line_->owed_;
+  searches_ = 0;
   end_ = line_->connection_->bytes_sent();
   sent_at_ = now;
   enter(Stage::sent);
@@ -217,6 +249,7 @@ Outcome Line::User::conclude(Instant now) {
   if (stage == Stage::answered) return {Outcome::done, answer_};
   if (line_->connect_by_ != kNever)
     return {Outcome::unconnected, {}, "cannot connect: " + line_->cause_};
+  if (line_->has_lost_answer_) return {Outcome::lost, {}, line_->cause_};
   if (line_->closed_for_.value_or(unit_) != unit_)
     return {Outcome::interrupted, {}, "the connection was reset to keep outputs back"};
   if (!line_->is_open()) return {Outcome::unanswered, {}, line_->cause_};
@@ -287,6 +320,7 @@ void Line::hand_out_answers(std::uint64_t& dropped) {
     if (asker != nullptr && may_be_from(asker->unit_, received_[kHeaderBytes])) {
       asker->answer_.assign(received_.begin() + kHeaderBytes + 1, end);
       asker->enter(User::Stage::answered);
+      --owed_;
       connection_->note_arrival(asker->end_);
       silent_.clear();
     } else {

@@ -36,8 +36,9 @@ class Line {
     /// no longer than this, except for other such probes on a serial line.
     void set_patience(Duration patience) { patience_ = patience; }
     /// TCP resends a lost handshake only after a second. So another is begun this often, and the
-    /// first to end is used. Zero is never. A connection that has carried a request is never
-    /// replaced so, since the device could carry that out after a newer one.
+    /// first to end is used. Zero is never. A connection that awaits an answer is given up only
+    /// once the device's TCP shows that this has left, or the device could carry that request out
+    /// after a newer one. It looks for that after a few of these times.
     void reconnect_after(Duration time) { reconnect_after_ = time; }
     /// As device::Driver::lease.
     void lease(Instant until);
@@ -66,6 +67,9 @@ class Line {
     /// When to try for a new connection.
     [[nodiscard]] Instant relief_due() const;
     void seek_relief(device::Waits& waits, Instant now);
+    /// When to look whether the answer has been lost.
+    [[nodiscard]] Instant search_due() const;
+    void search(const device::Waits& waits);
     void enter(Stage stage);
     void begin_probe(Instant now);
     void end_probe(Instant now);
@@ -91,6 +95,8 @@ class Line {
     /// It waits no longer than this for other probes, and then for its turn.
     Instant impatient_at_ = kNever;
     Instant sent_at_;
+    std::size_t searches_ = 0;
+    Instant searched_at_;
     /// The connection that is to replace the line's, and when the last was begun.
     std::unique_ptr<device::Connection> relief_;
     Instant relief_at_ = Instant::min();
@@ -128,6 +134,10 @@ class Line {
   std::string cause_;
   /// The unit whose outputs could have come late, if that is why it was closed.
   std::optional<std::uint8_t> closed_for_;
+  /// It was closed for an answer that was lost.
+  bool has_lost_answer_ = false;
+  /// The requests that it has carried and that have had no answer, even if nobody awaits that now.
+  std::uint64_t owed_ = 0;
   std::multiset<std::uint8_t> users_;
   /// The units that have timed out since anything was last answered.
   std::set<std::uint8_t> silent_;

@@ -16,6 +16,8 @@ struct Outcome {
     refused,
     /// The connection was reset to keep back another unit's outputs. That says nothing of this one.
     interrupted,
+    /// The device has answered, but that was lost, and the connection was reset to ask anew.
+    lost,
     unanswered,
     unconnected,
   };
@@ -26,6 +28,8 @@ struct Outcome {
   std::string cause;
 
   [[nodiscard]] bool has_failed() const { return kind >= refused; }
+  /// It is no failure of the device, whose request is simply made again.
+  [[nodiscard]] bool was_reset() const { return kind == interrupted || kind == lost; }
   [[nodiscard]] bool was_answered() const { return kind == done || kind == refused; }
 };
 

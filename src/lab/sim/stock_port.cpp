@@ -12,7 +12,9 @@ constexpr Duration kTimeout = 1s;
 constexpr Duration kLookWhileFrozen = 100us;
 constexpr int kExchangesToReturn = 3;
 constexpr int kRequestsPerExchange = 3;
-/// A device sends a lost answer again in its own time. This is Linux's.
+/// As in modbus::Line: when it looks for a lost answer, in 24ths of the `watchdog`.
+constexpr std::array kSearches{3, 4, 6, 8, 12, 16};
+/// Failing that, the device sends it again in its own time. This is Linux's.
 constexpr Duration kResendAfter = 200ms;
 
 /// One host's way to one device.
@@ -58,10 +60,20 @@ class Driver final : public device::Driver {
     while (cable_.loses()) time += map_.watchdog / 24;
     return time;
   }
+  /// Each look prompts the device, and the next finds the loss unless that word is lost too.
+  [[nodiscard]] Duration time_to_notice_a_loss() const {
+    for (const int search : std::span(kSearches).subspan(1)) {
+      if (!cable_.loses()) return map_.watchdog / 24 * search;
+    }
+    return kResendAfter;
+  }
+  /// After a loss the whole exchange begins anew, on another connection.
   [[nodiscard]] Duration time_for_repeats() const {
     Duration time{};
-    for (int request = 0; request < kRequestsPerExchange; ++request) {
-      while (cable_.loses()) time += kResendAfter;
+    for (int answers = 0; answers < kRequestsPerExchange && time < kTimeout;) {
+      const bool is_lost = cable_.loses();
+      if (is_lost) time += time_to_notice_a_loss() + time_to_connect();
+      answers = is_lost ? 0 : answers + 1;
     }
     return time;
   }

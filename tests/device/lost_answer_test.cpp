@@ -1,0 +1,120 @@
+// A request is made anew, on another connection, only once its answer is known to have left.
+#include <netinet/in.h>
+
+#include "bench.hpp"
+#include "device/sockets.hpp"
+#include "own_network.hpp"
+
+namespace vplc::modbus {
+namespace {
+
+/// The driver has had all its looks for a lost answer by then.
+constexpr Duration kAllSearches = 2500ms;
+
+/// The device marks its packets with these, for the firewall.
+constexpr int kLosesAnswers = 8;
+constexpr int kLosesThreeAcknowledgementsToo = 16;
+
+class LostAnswer : public OwnNetwork {
+ protected:
+  static constexpr Address kDevice{INADDR_LOOPBACK, 502};
+
+  void SetUp() override {
+    OwnNetwork::SetUp();
+    if (IsSkipped()) return;
+    ASSERT_TRUE(shell(
+        "nft 'table ip loss { chain loss { type filter hook input priority 0;"
+        "ip dscp { 8, 16 } tcp flags psh drop; ip dscp 16 numgen inc mod 1000 < 3 drop; }; }'"));
+    listener_ = os::Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    device::bind_to(listener_, kDevice);
+    listen(listener_.get(), 4);
+  }
+
+  /// Has the device take a write. `lease_length` is 0 behind a field.
+  Unit& drive(Duration lease_length = 1s) {
+    Unit& unit = bench.unit({.address = kDevice, .writes = {{ModbusTable::coils, 0, 1}}});
+    unit.driver->order({.writing = Writing::outputs,
+                        .outputs = {1},
+                        .watchdog = kLong,
+                        .lease_length = lease_length});
+    take_a_request();
+    return unit;
+  }
+  [[nodiscard]] bool has_new_connection() const { return is_ready(listener_); }
+  void take_a_request() {
+    bench.run_until([&] { return has_new_connection(); });
+    peer_ = os::Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    bench.run_until([&] { return is_ready(peer_); });
+    ASSERT_GT(recv(peer_.get(), frame_.data(), frame_.size(), 0), 0);
+  }
+  /// On this connection, however often TCP sends them.
+  void lose_answers(int kind = kLosesAnswers) const {
+    device::set_option(peer_, IPPROTO_IP, IP_TOS, kind << 2);
+  }
+  void answer(bool refuses = false) {
+    frame_[5] = refuses ? 3 : 6;
+    if (refuses) frame_[7] |= 0x80;
+    send(peer_.get(), frame_.data(), kHeaderBytes + frame_[5], MSG_NOSIGNAL);
+  }
+
+  Bench bench;
+
+ private:
+  static bool is_ready(const os::Descriptor& socket) {
+    pollfd watched{socket.get(), POLLIN};
+    return poll(&watched, 1, 0) > 0;
+  }
+
+  os::Descriptor listener_, peer_;
+  Bytes frame_ = Bytes(64);
+};
+
+TEST_F(LostAnswer, IsAskedForAnewAndIsNoFailure) {
+  const Unit& unit = drive();
+  lose_answers();
+  answer();
+  take_a_request();
+  answer();
+  bench.exchange(unit);
+  EXPECT_EQ(unit.failures, 0);
+  EXPECT_EQ(unit.readings.at(0).written, Writing::outputs);
+}
+
+TEST_F(LostAnswer, IsFoundThoughMuchElseIsLostToo) {
+  const Unit& unit = drive();
+  lose_answers(kLosesThreeAcknowledgementsToo);
+  answer();
+  bench.run_until([&] { return has_new_connection() || unit.failures > 0; });
+  EXPECT_EQ(unit.failures, 0);
+}
+
+TEST_F(LostAnswer, IsNotTakenForARequestThatTheDeviceStillHolds) {
+  const Unit& unit = drive();
+  bench.run_for(kAllSearches);
+  EXPECT_FALSE(has_new_connection());
+  answer();
+  bench.exchange(unit);
+  EXPECT_EQ(unit.failures, 0);
+}
+
+TEST_F(LostAnswer, IsWaitedForIfItIsARefusal) {
+  const Unit& unit = drive();
+  lose_answers();
+  answer(true);
+  bench.run_for(kAllSearches);
+  EXPECT_FALSE(has_new_connection());
+  ASSERT_TRUE(shell("nft delete table ip loss"));
+  bench.exchange(unit);
+  EXPECT_EQ(unit.failures, 1);
+}
+
+TEST_F(LostAnswer, IsWaitedForBehindAFieldWhoseDeviceMayDropItsOutputsWithItsConnection) {
+  drive({});
+  lose_answers();
+  answer();
+  bench.run_for(kAllSearches);
+  EXPECT_FALSE(has_new_connection());
+}
+
+}  // namespace
+}  // namespace vplc::modbus
