@@ -22,6 +22,10 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kLongestPause = 250ms;
 /// How often a host is asked again, if only the time that its answer took leaves a stop in doubt.
 constexpr int kMostSecondLooks = 10;
+/// A panel's write is answered so long after it was made.
+constexpr Duration kHarmlessDoubt = 10ms;
+/// Few, since each delays every write on a slow network.
+constexpr int kMostComparisons = 3;
 
 bool is_refusal(Result result) {
   return result == Result::bad_input || result == Result::denied || result == Result::refused;
@@ -193,12 +197,21 @@ bool Search::looks_again(Place& place, const Reply& offer) {
   return again;
 }
 
+bool Search::compares_clocks_again(Place& place) {
+  const bool has_time = !terms_.lease || place.answered_at + 2 * kHedgeDelay < terms_.lease();
+  const bool again = panel_ && !panel_->stops && has_time &&
+                     place.answered_at - place.asked_at > kHarmlessDoubt &&
+                     ++second_looks_ <= kMostComparisons;
+  if (again) ask(place, place.answered_at);
+  return again;
+}
+
 void Search::attempt(Place& place, const Reply& invitation) {
   // Only the host that makes a restart can say what was lost, so no other may answer before it.
   if (lapsed_ || (is_restart(call_.verb) && is_attempting())) return;
   if (invitation.done() && terms_.may_resume && !attempted_) call_.verb = Verb::resume;
   if (is_clean() && !id_is_given_) {
-    if (looks_again(place, invitation)) return;
+    if (looks_again(place, invitation) || compares_clocks_again(place)) return;
     call_.id = id_from(plant_, call_, invitation, place.answered_at);
     if (terms_.shares_offers) call_.id = sibling_id(plant_, call_);
   }

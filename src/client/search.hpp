@@ -66,6 +66,8 @@ class Search {
   [[nodiscard]] bool invites_change(const Reply& to_question) const;
   /// Asks again if only the time that the offer took leaves a stop in doubt.
   bool looks_again(Place& place, const Reply& offer);
+  /// The same if a panel's connection would seem older by the time that the offer took.
+  bool compares_clocks_again(Place& place);
   void attempt(Place& place, const Reply& invitation);
   /// The place of the host that the reply says to ask.
   [[nodiscard]] std::optional<std::size_t> named_by(const Reply& reply) const;
