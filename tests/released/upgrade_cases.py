@@ -197,6 +197,45 @@ class Deployed(LineCase):
         self.expect(starts=1, edition=2)
 
 
+class NewDemands(LineCase):
+    """It has a ring of links, which the newest rules refuse."""
+
+    LINKS = "".join(f'[[link]]\nfrom = "{one}.Sent"\nto = "{other}.Heard"\nwatchdog = "20s"\n'
+                    for one, other in (("left", "right"), ("right", "left")))
+
+    def prepare(self):
+        (self.folder / "half.st").write_text(
+            "PROGRAM Half VAR Sent, Heard : DINT; END_VAR Sent := Heard + 1; END_PROGRAM")
+        halves = "".join(f'[[controller]]\nname = "{name}"\nprogram = "half.st"\nperiod = "100ms"\n'
+                         for name in ("left", "right"))
+        self.rewrite_plant(self.plant.read_text() + halves + self.LINKS)
+        self.controllers += ["left", "right"]
+        self.run_vplc("check", self.plant)
+
+    def test_they_and_new_keys_begin_with_the_first_deploy_after_the_commit(self):
+        self.roll(VPLC, *HOSTS)
+        self.run_vplc("backup", self.plant, "--all", self.folder / "backup")
+        old = self.plant.read_text()
+        with_new_key = old.replace('program = "half.st"', 'program = "half.st"\ntool = "codesys"')
+        self.rewrite_plant(with_new_key + 'substitute = 0\n')
+        said = self.run_vplc("deploy", self.plant, statuses=(2,)).stderr
+        self.assertIn("`tool` needs level 0.8", said)
+
+        self.rewrite_plant(old)
+        self.commit()
+        self.assertIn("form a ring", self.run_vplc("deploy", self.plant, statuses=(2,)).stderr)
+        self.end("host1")
+        self.launch(VPLC, "host1")
+        self.wait_until_whole()
+        self.run_vplc("backup", self.plant, "--all", self.folder / "later")
+
+        self.rewrite_plant(with_new_key + 'substitute = 0\n')
+        said = self.run_vplc("deploy", self.plant).stderr
+        self.assertIn("a field of release 0.7.0 cannot read this description", said)
+        self.assertIn("Next step: none.", self.upgrade())
+        self.expect(starts=1)
+
+
 class Drill(TwoReleases):
     def test_every_scan_of_a_generated_plant_is_right(self):
         report = self.drill("--duration", "2s", "--rolling-restart", "--upgrade-from", RELEASED)

@@ -224,7 +224,8 @@ void Supervisor::start_host(std::uint32_t host) {
   std::vector<std::string> words =
       command("host", hosts_[host].name, planned ? launch_.cpus.hosts[host] : launch_.cpus.spare);
   if (planned) words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
-  words.insert(words.end(), {"--shutdown-status", std::to_string(kShutDown)});
+  if (words.front() == program_)
+    words.insert(words.end(), {"--shutdown-status", std::to_string(kShutDown)});
   if (launch_.demo) words.emplace_back("--demo");
   if (launch_.accept_loss) words.emplace_back("--accept-loss");
   if (!launch_.sandbox.empty()) {
