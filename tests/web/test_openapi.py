@@ -84,7 +84,7 @@ class OpenApiTest(WebCase):
                 elif name == "hold":
                     self.wait_for(lambda: self.perform(name) == 409 and "it runs" in self.text,
                                   "its refusal")
-                else:
+                elif name != "shutdown":  # That one comes last.
                     self.succeed(name)
 
         self.wait_for(lambda: self.perform("read", tag="Missing") == 400, "a wrong tag's refusal")
@@ -95,3 +95,4 @@ class OpenApiTest(WebCase):
         for name in ("status", "overview"):
             self.wait_for(lambda: self.perform(name) and "silent_couplers" in self.text, "silence")
         self.succeed("report")
+        self.succeed("shutdown")

@@ -761,6 +761,8 @@ components:
         overflows: *dropped
         revision: {type: integer, description: The newest revision that the host has taken up}
         release: *release
+        level: {type: integer, description: "The plant's level, as this host knows it. 8 is that of release 0.8"}
+        newest_level: {type: integer, description: The highest level that its release can follow}
         protocol: {type: integer, description: Hosts pair only if theirs is the same}
         counters:
           type: object
@@ -805,6 +807,7 @@ components:
       type: object
       required: [controller, role, epoch, cycle, owner, state, standby]
       properties:
+        level: {type: integer, description: The level in force for this controller}
         controller: {type: integer, description: A hash of its name}
         role: {enum: [starting, lost, learner, standby, claimant, owner], description: "One seat's view. Only the controller's `state` says whether it is lost"}
         epoch: *count
