@@ -37,12 +37,16 @@ constexpr Duration kTimeForDisk = 10s;
 }  // namespace
 
 struct TokenKeeper::Memory {
-  explicit Memory(const plant::Host& host) : file(host.data_folder / client::kTokenFile) {
+  explicit Memory(const plant::Host& host)
+      : name(host.name), file(host.data_folder / client::kTokenFile) {
     TokenNews stored = client::read_token_file(file);
     list = std::move(stored.entries);
     own.blank = stored.blank;
     own.keepers = std::move(stored.keepers);
     own.summary = client::summary_of(list);
+    // Its notes may lack those, as after an upgrade.
+    file_is_behind =
+        std::ranges::any_of(list, [](const auto& each) { return each.second.revoked.has_value(); });
   }
 
   /// Needs `mutex`.
@@ -68,7 +72,7 @@ struct TokenKeeper::Memory {
     const std::set<std::string> asked_for = registrars;
     lock.unlock();
     try {
-      const client::TokenList noted = deploy::noted_revocations(place);
+      const client::TokenList noted = deploy::noted_revocations(place, name);
       lock.lock();
       client::TokenList merged = list;
       merge(merged, noted);
@@ -106,18 +110,25 @@ struct TokenKeeper::Memory {
     file_is_behind = false;
     const std::uint64_t written = version;
     const TokenNews news{.entries = list, .blank = own.blank, .keepers = own.keepers};
+    const plant::Plant place = place_of_notes;
     lock.unlock();
-    bool failed = false;
-    try {
-      client::write_token_file(file, news);
-    } catch (const std::exception&) {
-      failed = true;
-    }
+    const auto fails = [](const auto& write) {
+      try {
+        write();
+        return false;
+      } catch (const std::exception&) {
+        return true;
+      }
+    };
+    const bool failed = fails([&] { client::write_token_file(file, news); });
+    const bool lacks_note = fails([&] { deploy::note_for_host(place, name, news.entries); });
     lock.lock();
+    note_failed = lacks_note;
     save_failed = failed;
     own.saved = !failed && written == version;
   }
 
+  const std::string name;
   const std::filesystem::path file;
   /// Held for a whole comparison that a caller waits for, and guards `next_comparison`.
   std::mutex comparing;
@@ -132,10 +143,11 @@ struct TokenKeeper::Memory {
   /// Counts the changes that `own.saved` speaks of.
   std::uint64_t version = 0;
   bool save_failed = false;
+  bool note_failed = false;
   std::set<std::string> registrars;
   Instant behind_since;
   Instant lease_end = Instant::min();
-  /// It has only the name, the keys folder, etcd and the hosts.
+  /// It has only the name, the keys and cache folders, etcd and the hosts.
   plant::Plant place_of_notes;
   bool reads_notes = false;
   /// Learned from the notes, and not yet in the audit log.
@@ -156,6 +168,7 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
   TokenNews& own = memory_->own;
   memory_->place_of_notes = {.name = plant.name,
                              .keys_folder = plant.keys_folder,
+                             .cache_folder = plant.cache_folder,
                              .hosts = plant.hosts,
                              .etcd = plant.etcd};
   // Most of the old registrars need not be most of the new.
@@ -360,7 +373,8 @@ void TokenKeeper::keep_up(const std::stop_token& stop) {
 
 std::string TokenKeeper::alarm() const {
   const std::scoped_lock lock(memory_->mutex);
-  if (memory_->save_failed || memory_->saver.stuck()) return "its list of tokens cannot be written";
+  if (memory_->save_failed || memory_->note_failed || memory_->saver.stuck())
+    return "its list of tokens cannot be written";
   if (memory_->list.empty() || now() < memory_->behind_since + kTimeToCatchUp) return "";
   const bool has_etcd = !plant_.etcd.empty();
   if (memory_->awaits_notes()) {

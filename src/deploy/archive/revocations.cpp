@@ -36,6 +36,18 @@ client::TokenList revoked_in(client::TokenList list) {
   return list;
 }
 
+/// Each host has files of its own, so that no two processes write one. The second serves if the
+/// keys are read-only.
+std::array<std::filesystem::path, 2> files_of(const plant::Plant& plant, const std::string& host) {
+  const std::string name = "revoked-" + host + ".json";
+  return {plant.keys_folder / name, plant.cache_folder / name};
+}
+
+void note_in(const std::filesystem::path& file, const client::TokenList& list) {
+  client::TokenList kept = client::read_token_file(file).entries;
+  if (!merge(kept, revoked_in(list)).empty()) client::write_token_file(file, {.entries = kept});
+}
+
 /// What the registrars answer to Verb::revocations, once most have. Nothing, with no token to ask
 /// by.
 std::vector<std::string> ask_for_revocations(const plant::Plant& plant) try {
@@ -80,9 +92,17 @@ bool hosts_void(const plant::Plant& plant, const std::string& token, const std::
 }  // namespace
 
 void note_in_keys_folder(const plant::Plant& plant, const client::TokenList& list) {
-  client::TokenList kept = client::read_token_file(file_of(plant)).entries;
-  if (merge(kept, revoked_in(list)).empty()) return;
-  client::write_token_file(file_of(plant), {.entries = kept});
+  note_in(file_of(plant), list);
+}
+
+void note_for_host(const plant::Plant& plant, const std::string& host,
+                   const client::TokenList& list) {
+  const auto [in_keys, in_cache] = files_of(plant, host);
+  try {
+    note_in(in_keys, list);
+  } catch (const std::runtime_error&) {
+    note_in(in_cache, list);
+  }
 }
 
 void note_in_etcd(const plant::Plant& plant, const client::TokenList& list) {
@@ -95,8 +115,10 @@ void note_in_etcd(const plant::Plant& plant, const client::TokenList& list) {
   }
 }
 
-client::TokenList noted_revocations(const plant::Plant& plant) {
+client::TokenList noted_revocations(const plant::Plant& plant, const std::string& host) {
   client::TokenList list = revoked_in(client::read_token_file(file_of(plant)).entries);
+  for (const std::filesystem::path& file : files_of(plant, host))
+    merge(list, revoked_in(client::read_token_file(file).entries));
   if (plant.etcd.empty()) return list;
   for (const auto& [key, text] : EtcdGateway(plant).entries_under(prefix_of(plant))) {
     if (const auto news = client::decode_token_news(text)) {

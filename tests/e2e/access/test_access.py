@@ -38,6 +38,14 @@ class TokenCase(PlantCase):
         self.run_vplc("token", self.plant, "issue", holder, "--file", self.folder / holder, *roles)
         return (self.folder / holder).read_text().strip()
 
+    def forget_notes(self, host):
+        """With its data folder, the rest of its machine is lost or goes back."""
+        (self.folder / f"keys/revoked-{host}.json").unlink(missing_ok=True)
+
+    def put_machine_back(self, host, tokens):
+        (self.folder / "data" / host / "tokens.json").write_text(tokens)
+        self.forget_notes(host)
+
     def as_holder(self, holder, *words, statuses=(0,)):
         with mock.patch.dict(os.environ, VPLC_TOKEN_FILE=str(self.folder / holder)):
             return self.run_vplc(words[0], self.plant, *words[1:], statuses=statuses)
@@ -200,6 +208,7 @@ class RevocationTest(TokenCase):
         self.signal_host("host1", signal.SIGKILL)
         self.signal_host("host2", signal.SIGSTOP)
         (data / "tokens.json").write_bytes(old)
+        self.forget_notes("host1")
         for host in ("host1", "host3"):
             self.start("host", self.plant, host)
         for host in ("host1", "host3", "host1"):

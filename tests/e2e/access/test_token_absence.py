@@ -67,7 +67,7 @@ class EtcdTest(Cable, test_token_trust.EtcdCase):
         self.revoke("leaver")
         self.kill("host1", "host2")
         for host, text in old.items():
-            (self.folder / "data" / host / "tokens.json").write_text(text)
+            self.put_machine_back(host, text)
         self.bring_back("host1", "host2")
         for host in old:
             self.wait_for(lambda: self.call(host, leaver) in (401, 503), "an answer")

@@ -32,6 +32,7 @@ class ListCase(TokenCase):
         for host in hosts:
             if empty:
                 shutil.rmtree(self.folder / "data" / host)
+                self.forget_notes(host)
             self.start("host", self.plant, host)
         for host in hosts:
             self.wait_for_answer(host, "", 401)
@@ -64,9 +65,12 @@ class NewDisksTest(ListCase):
         self.assertEqual(self.answer_once_all_hosts_have_old_folders(self.revoke), 401)
 
     def test_so_does_one_that_was_revoked_from_a_desk(self):
-        answer = self.answer_once_all_hosts_have_old_folders(self.revoke_from_a_desk)
-        with known_bug("old-folders-revive-a-token", "200 != 401"):
-            self.assertEqual(answer, 401)
+        self.assertEqual(self.answer_once_all_hosts_have_old_folders(self.revoke_from_a_desk), 401)
+
+    def test_so_it_does_where_hosts_cannot_write_to_their_keys(self):
+        for host in HOSTS:
+            (self.folder / f"keys/revoked-{host}.json").mkdir()
+        self.assertEqual(self.answer_once_all_hosts_have_old_folders(self.revoke_from_a_desk), 401)
 
     def test_disks_are_replaced_in_turn_while_no_token_is_used(self):
         leaver, stayer = self.issue("leaver"), self.issue("stayer")
@@ -121,7 +125,7 @@ class LostRevocationCase(ListCase):
         self.kill("host3")
         self.revoke_from_a_desk("leaver")
         self.kill("host1", "host2")
-        (self.folder / "data/host1/tokens.json").write_text(old)
+        self.put_machine_back("host1", old)
         before_restart()
         self.bring_back("host1", "host3")
         return leaver
@@ -180,7 +184,7 @@ class LoneHostTest(TokenCase):
         self.run_vplc("token", self.plant, "revoke", "leaver")
         self.signal_host("host1", signal.SIGKILL)
         self.wait_for(lambda: not self.processes(), "its end")
-        file.write_text(old)
+        self.put_machine_back("host1", old)
         return leaver, stayer
 
     def test_an_old_disk_does_not_bring_a_token_back(self):

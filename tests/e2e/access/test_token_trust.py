@@ -61,7 +61,7 @@ class EtcdTest(EtcdCase):
         (self.folder / "keys/revoked.json").unlink()
         self.kill(*HOSTS)
         for host in HOSTS:
-            (self.folder / "data" / host / "tokens.json").write_text(old)
+            self.put_machine_back(host, old)
         self.bring_back(*HOSTS)
         for host in HOSTS:
             self.refuses(host, token)
@@ -74,7 +74,7 @@ class EtcdTest(EtcdCase):
         self.revoke_from_a_desk("leaver")
         self.kill(*old)
         for host, text in old.items():
-            (self.folder / "data" / host / "tokens.json").write_text(text)
+            self.put_machine_back(host, text)
         if without_etcd:
             self.stop_etcd()
         self.bring_back(*HOSTS)
@@ -111,7 +111,7 @@ class EtcdTest(EtcdCase):
         self.revoke_from_a_desk("leaver")
         self.kill(*old)
         for host, text in old.items():
-            (self.folder / "data" / host / "tokens.json").write_text(text)
+            self.put_machine_back(host, text)
         self.bring_back(*old)
         self.wait_for_revocations(2, *old)
         self.stop_etcd()
