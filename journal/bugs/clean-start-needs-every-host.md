@@ -5,5 +5,5 @@
 - **Found by** a model's review of the stated limits.
 - **How it showed.** One server did not boot, and every line waited for `resume --force`.
 - **Cause.** Either of the other two disks may be an older copy, which hides a run on the silent host.
-- **Fix.** Not tried. It needs a record of the last start outside the disks.
+- **Fix.** It needs a record of the last start outside the three disks. [Here is why](../what-disks-prove.md#one-missing-server).
 - **Test.** `test_two_hosts_start_after_a_clean_stop` in `tests/open/test_seats_and_disks.py`.

@@ -17,4 +17,5 @@
 - **Cost.** None was seen in 14,400 fresh histories.
 
 Once in 3,000 histories of `switch`, a primary's host was back 0.3 ms after its death. Only the first standby heard it, and so waited until the second claimed too. That degraded a scan.
-`KnownBugProtection.OneFaultDegradesNoScan` has such a history, `switch` 17716.
+That was `switch` 17716 in release 0.7.0. Answers to receipts have since changed its timing, and nothing has mended it.
+Of 52,000 later seeds only 44609 degrades a scan, after a freeze and a dead switch. The expected failure has that one, which was not traced.

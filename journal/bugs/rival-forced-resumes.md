@@ -1,7 +1,7 @@
 # Two forced resumes miss each other
 
 - **Ids.** U41
-- **State.** Open.
+- **State.** Open only for [what no rule can do](#what-no-rule-can-do), which is [stated in the manual](../../docs/faults.md#what-vplc-assumes).
 - **Test.** `KnownBugRivalRuns.TheLaterRunsOnThoughTheEarlierReachesTheCouplersFirst`.
 - **Found by** argument, and then shown in the simulator.
 - **Cause.** Hosts b and c resume by force. The power fails, and b's disk goes back. Hosts a and b resume by force, and no disk or coupler tells them of the first resume.

@@ -1,13 +1,14 @@
 # A stop that one disk has is undone by its rollback
 
 - **Ids.** J12, U15
-- **State.** Open for a copy from after the other hosts went down. The rest is fixed.
-- **Test.** `test_a_stop_outlives_the_disks_that_had_it` in `tests/open/test_seats_and_disks.py`.
+- **State.** Fixed.
+- **Last fix.** A run that ended on one disk [comes back stopped](../what-disks-prove.md#stops). A copy from the moments around the other hosts' end is [a snapshot of all disks](all-disks-go-back.md). The rest of this entry describes 0.7.0.
+- **Test.** `StopOnOneDisk.*` and `tests/e2e/starts/test_one_disk.py`.
 - **Found by** the audit of outages, once in about 320.
 - **Cause.** Two hosts of three are down, and the third confirmed a stop. Its disk goes back to an older copy, and a plain resume runs the machine.
 - **Fixed.** A stop is confirmed by as many disks as a write. It still acts at once, and its answer waits for a spare as long as a write's would. With none, the answer is `unknown` with `unsaved`, and `vplc stop` exits with 3.
   The audit no longer excuses any confirmed stop that was undone.
-- **Also fixed.** If the copy is older than that, the others' [receipts](two-disks-go-back.md) show it, and the resume begins stopped. See `Receipts.AResumeBeginsStoppedOnlyIfTheLastHostsDiskHasGoneBack`.
+- **Also fixed.** If the copy is older than that, the others' [receipts](two-disks-go-back.md) show it, and the resume begins stopped. See `Receipts.AResumeSeesThatTheLastHostsDiskHasGoneBack`.
 - **Tests.** `test_a_stop_acts_at_once_and_is_not_confirmed_until_two_disks_have_it`, and `ForgetfulDisk.AStopThatTwoDisksHaveOutlivesTheRollbackOfEither`.
 
 No rule can make the unconfirmed stop last. Copy the last host's disk at time T. In one history the site loses power at T. In the other a stop follows, the site loses power, and the copy is put back.

@@ -83,6 +83,7 @@ void add_origin(const HttpRequest& request, client::Call& call) {
 void add_change_details(const HttpRequest& request, bool relayed, client::Call& call) {
   call.id = request.header(client::kIdHeader);
   call.has_fresh_id = !request.header(client::kFreshIdHeader).empty();
+  call.starts = request.header(client::kStartHeader) == "1";
   call.user = caller_of(request, !relayed);
   if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
     call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));

@@ -7,14 +7,13 @@
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
+#include "cli/single_copy.hpp"
 #include "cli/survey.hpp"
 #include "client/credentials.hpp"
 #include "deploy/rollout/hold.hpp"
 
 namespace vplc::cli {
 namespace {
-
-using Action = client::Reply (client::Client::*)(std::uint32_t, Duration) const;
 
 /// Each mostly waits for disks and answers, so the number of CPUs has no bearing. This is half of
 /// the commands that a host takes at once.
@@ -30,18 +29,17 @@ constexpr Duration kPatienceWithEtcd = std::chrono::milliseconds(250);
 
 std::string plant_file;
 std::string controller_name;
-std::string couplers_off;
-bool all_lost = false;
-bool force = false;
+client::Resumption how;
 
-client::Reply ask(const Session& session, Action action, std::uint32_t controller) {
-  return require_done((session.client.*action)(controller, client::kCallTimeout));
+int start() {
+  const Session session(plant_file, plant::Access::operate);
+  const client::Reply reply = session.client.start(session.plant.controller_index(controller_name));
+  fmt::print("{}\n", require_done(reply).message);
+  return kDone;
 }
 
-int ask_one(Action action) {
-  const Session session(plant_file, plant::Access::operate);
-  fmt::print("{}\n", ask(session, action, session.plant.controller_index(controller_name)).message);
-  return kDone;
+client::Reply ask_to_resume(const Session& session, std::uint32_t controller) {
+  return require_done(session.client.resume(controller, client::kCallTimeout, how));
 }
 
 /// A host stays at its revision while a controller runs there that the next would take from it. So
@@ -86,6 +84,7 @@ client::Reply stop_running_copy(const Session& session) {
 int tell_of_stop(const client::Reply& reply) {
   fmt::print("{}\n", reply.unsaved ? reply.message : require_done(reply).message);
   std::fflush(stdout);
+  if (reply.done()) warn_of_missing_receipt(reply, controller_name);
   if (reply.unsaved) fmt::print(stderr, "vplc: the stop is in effect, not saved\n");
   return reply.unsaved ? kNotSaved : kDone;
 }
@@ -128,7 +127,7 @@ client::PlantStatus survey(const Session& session) {
 }
 
 /// One that is refused holds up no other.
-int resume_lost(Action action) {
+int resume_lost() {
   const Survey whole = survey_plant(plant_file, plant::Access::operate);
   const Session& session = *whole.session;
   std::atomic<std::size_t> resumed = 0;
@@ -136,7 +135,7 @@ int resume_lost(Action action) {
   const auto resume_one = [&](std::uint32_t controller) {
     const std::string& name = session.plant.controllers[controller].name;
     try {
-      const client::Reply reply = ask(session, action, controller);
+      const client::Reply reply = ask_to_resume(session, controller);
       fmt::print("{}: {}\n", name, reply.message);
       // Hosts that were only slow to answer make a controller seem lost.
       if (!reply.not_lost) ++resumed;
@@ -175,16 +174,14 @@ int resume_lost(Action action) {
 }
 
 int resume() {
-  if (all_lost != controller_name.empty()) throw InputError("give either a controller or --lost");
-  if (!couplers_off.empty() && (all_lost || !force))
+  if (how.only_if_lost != controller_name.empty())
+    throw InputError("give either a controller or --lost");
+  if (!how.couplers_off.empty() && (how.only_if_lost || !how.force))
     throw InputError("--off goes with --force and one controller");
-  using client::Client;
-  if (all_lost) return resume_lost(force ? &Client::force_restart : &Client::restart);
-  if (!force) return ask_one(&Client::resume);
+  if (how.only_if_lost) return resume_lost();
   const Session session(plant_file, plant::Access::operate);
-  const client::Reply reply = session.client.force_resume(
-      session.plant.controller_index(controller_name), client::kCallTimeout, couplers_off);
-  fmt::print("{}\n", require_done(reply).message);
+  fmt::print("{}\n",
+             ask_to_resume(session, session.plant.controller_index(controller_name)).message);
   return kDone;
 }
 
@@ -197,17 +194,20 @@ Command command(std::string name, std::string help, int (*run)()) {
 
 const Registration kStop(command("stop", "Pause a controller's program, with its outputs safe",
                                  stop));
-const Registration kStart(command("start", "Let a stopped controller go on",
-                                  [] { return ask_one(&client::Client::start); }));
+const Registration kStart(command("start", "Let a stopped controller go on", start));
 const Registration kResume({
     "resume",
     "Restart a lost or faulted controller, and say what was lost",
     {
         plant_argument(plant_file),
         {"CONTROLLER", &controller_name, "The controller's name"},
-        {"--lost", &all_lost, "Every lost controller, as after a power cut"},
-        {"--force", &force, "Give up any write that only a host that is down, or lost disks, had"},
-        {"--off", &couplers_off, "With --force: couplers that you know to be switched off, as a,b"},
+        {"--lost", &how.only_if_lost, "Every lost controller, as after a power cut"},
+        {"--force", &how.force,
+         "Give up any write that only a host that is down, or lost disks, had"},
+        {"--off", &how.couplers_off,
+         "With --force: couplers that you know to be switched off, as a,b"},
+        {"--start", &how.starts,
+         "Run even if the disks may lack a stop. A saved stop still stands"},
     },
     resume,
 });

@@ -26,6 +26,8 @@ inline constexpr const char* kLevelHeader = "Vplc-Level";
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 /// Call::has_fresh_id.
 inline constexpr const char* kFreshIdHeader = "Vplc-Fresh-Id";
+/// Call::starts.
+inline constexpr const char* kStartHeader = "Vplc-Start";
 /// Call::ticket, as two numbers of ns.
 inline constexpr const char* kTicketHeader = "Vplc-Ticket";
 /// Call::panel, as the numbers of `text_of`.
@@ -129,6 +131,8 @@ struct Call {
   /// Of a `force_restart`: it is not to become a `resume` if the controller turns out not to be
   /// lost.
   bool only_if_lost = false;
+  /// Of a resume: see replica::Request::starts.
+  bool starts = false;
   /// Of a write that a host makes for a client with no token: that client's protocol, and the
   /// revision by whose description the host has allowed it.
   std::string via;

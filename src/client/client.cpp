@@ -106,24 +106,12 @@ Reply Client::start(std::uint32_t controller, Duration timeout) const {
   return caller_->call(change(Verb::start, controller), timeout);
 }
 
-Reply Client::resume(std::uint32_t controller, Duration timeout) const {
-  return caller_->call(change(Verb::resume, controller), timeout);
-}
-
-Reply Client::force_resume(std::uint32_t controller, Duration timeout,
-                           const std::string& couplers_off) const {
-  Call call = change(Verb::force_restart, controller);
-  call.value = couplers_off;
-  return caller_->call(std::move(call), timeout);
-}
-
-Reply Client::restart(std::uint32_t controller, Duration timeout) const {
-  return caller_->call(change(Verb::restart, controller), timeout);
-}
-
-Reply Client::force_restart(std::uint32_t controller, Duration timeout) const {
-  Call call = change(Verb::force_restart, controller);
-  call.only_if_lost = true;
+Reply Client::resume(std::uint32_t controller, Duration timeout, const Resumption& how) const {
+  const Verb plain = how.only_if_lost ? Verb::restart : Verb::resume;
+  Call call = change(how.force ? Verb::force_restart : plain, controller);
+  call.value = how.couplers_off;
+  call.only_if_lost = how.force && how.only_if_lost;
+  call.starts = how.starts;
   return caller_->call(std::move(call), timeout);
 }
 

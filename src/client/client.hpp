@@ -18,6 +18,17 @@ std::string login_name();
 
 class Caller;
 
+struct Resumption {
+  /// It leaves a controller as it is unless that is lost.
+  bool only_if_lost = false;
+  /// Even from an old state, or none, while a host that may have a newer one is down.
+  bool force = false;
+  /// With `force`: the couplers that are switched off, with commas between them.
+  std::string couplers_off;
+  /// See replica::Request::starts.
+  bool starts = false;
+};
+
 /// Hosts and controllers are indices into the plant's lists.
 class Client {
  public:
@@ -62,15 +73,10 @@ class Client {
   [[nodiscard]] Reply stop(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// For a stopped controller.
   [[nodiscard]] Reply start(std::uint32_t controller, Duration timeout = kCallTimeout) const;
-  /// For a lost, faulted or stopped controller. Also done if it is running already.
-  [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
-  /// The same, even from an old state or none while a host that may have a newer one is down.
-  [[nodiscard]] Reply force_resume(std::uint32_t controller, Duration timeout = kCallTimeout,
-                                   const std::string& couplers_off = "") const;
-  /// These two leave a controller as it is unless it is lost, and one that was stopped stays so.
-  [[nodiscard]] Reply restart(std::uint32_t controller, Duration timeout = kCallTimeout) const;
-  [[nodiscard]] Reply force_restart(std::uint32_t controller,
-                                    Duration timeout = kCallTimeout) const;
+  /// For a lost or faulted controller. Also done if it is neither, and one that was stopped stays
+  /// so.
+  [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout,
+                             const Resumption& how = {}) const;
 
   /// A call on a host fails as `settled` if that host is gone or silent, and not merely slow.
   ///

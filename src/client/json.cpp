@@ -279,6 +279,7 @@ Json describe(const Reply& reply) {
   if (reply.settled) json["settled"] = true;
   if (reply.forgotten) json["forgotten"] = true;
   if (reply.unsaved) json["unsaved"] = true;
+  if (reply.lacks_receipt) json["lacks_receipt"] = true;
   if (reply.overtaken) json["overtaken"] = true;
   if (reply.not_lost) json["not_lost"] = true;
   if (reply.clock) json["clock"] = reply.clock->count();
@@ -302,6 +303,7 @@ Reply read_reply(const Json& json) {
   take_if_present(json, "settled", reply.settled);
   take_if_present(json, "forgotten", reply.forgotten);
   take_if_present(json, "unsaved", reply.unsaved);
+  take_if_present(json, "lacks_receipt", reply.lacks_receipt);
   take_if_present(json, "overtaken", reply.overtaken);
   take_if_present(json, "not_lost", reply.not_lost);
   if (json.contains("ask")) json["ask"].get_to(reply.ask.emplace());

@@ -42,6 +42,8 @@ struct Reply {
   wire::ScanId scan;
   /// How many copies hold that scan.
   std::uint8_t copies = 0;
+  /// Of a change: see replica::Request::lacks_receipt.
+  bool lacks_receipt = false;
   /// Of a read: one for each tag, as text.
   std::vector<std::string> values;
   /// Of a listing.

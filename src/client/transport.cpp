@@ -49,6 +49,7 @@ Fetch fetch_of(const plant::Plant& plant, const Credentials& own, std::uint32_t 
     }
     if (call.needs_no_standby) fetch.headers.emplace_back(kNoStandbyHeader, "1");
     if (call.only_exposed) fetch.headers.emplace_back(kExposedHeader, "1");
+    if (call.starts) fetch.headers.emplace_back(kStartHeader, "1");
     if (call.has_fresh_id) fetch.headers.emplace_back(kFreshIdHeader, "1");
     if (call.ticket) fetch.headers.emplace_back(kTicketHeader, text_of(*call.ticket));
     if (call.panel) fetch.headers.emplace_back(kPanelHeader, text_of(*call.panel));

@@ -94,7 +94,8 @@ bool Seat::receive(const wire::Parcel& parcel, bool from_field, Instant arrived)
             type_identity<wire::Dismiss>(), type_identity<wire::Dismissed>(),
             type_identity<wire::Survey>(), type_identity<wire::Report>(),
             type_identity<wire::Word>(), type_identity<wire::Paths>(),
-            type_identity<wire::DeviceWord>(), type_identity<wire::Saved>()) ||
+            type_identity<wire::DeviceWord>(), type_identity<wire::Saved>(),
+            type_identity<wire::Kept>()) ||
          (from_field && parcel.kind == wire::Kind::here && context_.on_here(parcel.body)) ||
          (!from_field && parcel.kind == wire::Kind::hail && context_.on_doubt(parcel.body)) ||
          (!from_field && parcel.kind == wire::Kind::want &&
@@ -407,6 +408,11 @@ void Seat::on(const wire::Report& report, Instant arrived) {
     return take(candidate->on_stored(report.stored));
   auto* primary = std::get_if<Primary>(&role_);
   if (primary != nullptr && is_other_seat(report.seat)) take(primary->on_report(heard, arrived));
+}
+
+void Seat::on(const wire::Kept& kept, Instant /*arrived*/) {
+  auto* primary = std::get_if<Primary>(&role_);
+  if (primary != nullptr && storage_.is_kin(kept.descent)) primary->on_kept(kept);
 }
 
 void Seat::on(const wire::Paths& paths, Instant arrived) {

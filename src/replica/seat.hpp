@@ -91,6 +91,7 @@ class Seat {
   void on(const wire::Report& report, Instant arrived);
   void on(const wire::DeviceWord& word, Instant arrived);
   void on(const wire::Saved& saved, Instant /*arrived*/) { storage_.keep_receipt(saved); }
+  void on(const wire::Kept& kept, Instant arrived);
   void on(const wire::Paths& paths, Instant arrived);
 
   void take(Turn turn);

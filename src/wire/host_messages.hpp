@@ -288,15 +288,31 @@ struct DiskReceipt {
   static void fields(auto& m, auto& io) { io(m.cycle, m.seats); }
 };
 
-/// From a primary to each seat, which stores the receipt and does not answer.
+/// From a primary to each seat, which stores the receipt.
 struct Saved {
   static constexpr Kind kKind = Kind::saved;
   Survey::Descent descent;
   DiskReceipt receipt;
   /// It is the first to cover some write.
   bool urgent = false;
+  /// The set of seats that want a Kept: the sender, or none.
+  std::uint8_t askers = 0;
 
-  static void fields(auto& m, auto& io) { io(m.descent, m.receipt, m.urgent); }
+  static void fields(auto& m, auto& io) {
+    io(m.descent, m.receipt, m.urgent);
+    io.trailer(m.askers);
+  }
+};
+
+/// The latest receipt on a seat's disk. It is sent when it is asked for, and again once the disk
+/// has the one that came with the question. See spec/confirms.
+struct Kept {
+  static constexpr Kind kKind = Kind::kept;
+  SeatIndex seat = 0;
+  Survey::Descent descent;
+  DiskReceipt receipt;
+
+  static void fields(auto& m, auto& io) { io(m.seat, m.descent, m.receipt); }
 };
 
 struct Report {

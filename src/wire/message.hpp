@@ -28,7 +28,8 @@ enum class Kind : std::uint8_t {
   paths,
   device_word,
   saved,
-  last = saved,
+  kept,
+  last = kept,
 
   // Of these, only a hail passes between hosts. It then asks a seat to test its multicast.
   shared_frame = 64,

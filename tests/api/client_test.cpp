@@ -42,7 +42,7 @@ TEST_F(ClientTest, AResumeRestartsAControllerWhoseLastCopyGivesUpDuringTheCall) 
         mixer_.primary = forced ? 0 : wire::kNoSeat;
       };
     }
-    const client::Reply reply = force ? client_.force_resume(kMixer) : client_.resume(kMixer);
+    const client::Reply reply = client_.resume(kMixer, client::kCallTimeout, {.force = force});
     const std::lock_guard lock(mixer_.mutex);
     mixer_.on_request = nullptr;
     EXPECT_TRUE(reply.done()) << reply.message;

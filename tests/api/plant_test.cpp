@@ -213,7 +213,8 @@ TEST_F(RunningPlant, ARestartNeitherStartsAStoppedProgramNorClearsAFault) {
   ASSERT_TRUE(write("Divisor", "0").done());
   for (const char* state : {"mixer is stopped", "mixer is faulted"}) {
     for (const client::Reply& reply :
-         {client_.restart(kMixer, kPatient), client_.force_restart(kMixer, kPatient)}) {
+         {client_.resume(kMixer, kPatient, {.only_if_lost = true}),
+          client_.resume(kMixer, kPatient, {.only_if_lost = true, .force = true})}) {
       EXPECT_TRUE(reply.not_lost);
       EXPECT_THAT(reply.message, HasSubstr(state));
     }
@@ -416,7 +417,9 @@ TEST_F(ForgetfulPlant, TheRepeatOfAWriteThatAForcedResumeUndidIsMade) {
   start(1);
   start(2);
   ASSERT_TRUE(becomes(client::State::lost));
-  ASSERT_TRUE(eventually([&] { return client_.force_restart(kMixer, kPatient).done(); }));
+  ASSERT_TRUE(eventually([&] {
+    return client_.resume(kMixer, kPatient, {.only_if_lost = true, .force = true}).done();
+  }));
   start(0);
   ASSERT_TRUE(becomes(client::State::stopped));
   ASSERT_TRUE(eventually([&] { return client_.start(kMixer, kPatient).done(); }));

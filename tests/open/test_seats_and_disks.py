@@ -43,7 +43,7 @@ class ThreeHostsTest(DisksCase):
         old = self.logs_of("abc")
         self.write(4712)
         self.resume_with(old)
-        with known_bug("two-disks-go-back", "4711 != 4712"):
+        with known_bug("all-disks-go-back", "4711 != 4712"):
             self.assertEqual(self.read("steady", "Setpoint"), 4712)
 
     def test_a_stop_outlives_the_disks_that_had_it(self):
@@ -51,7 +51,7 @@ class ThreeHostsTest(DisksCase):
         self.run_vplc("stop", self.plant, "steady")
         self.resume_with(old)
         halts = self.status_of("steady").get("halts", [])
-        with known_bug("stop-on-one-disk", "'operator' not found"):
+        with known_bug("all-disks-go-back", "'operator' not found"):
             self.assertIn("operator", halts)
 
     def test_two_hosts_start_after_a_clean_stop(self):

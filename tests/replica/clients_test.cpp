@@ -73,7 +73,7 @@ TEST_F(WaitingWrites, APanelsStopNeedsNoStandby) {
   EXPECT_EQ(image_.program()[0], 3);
   EXPECT_EQ(setpoint.outcome, Outcome::no_standby);
   clients_.secured(image_, {}, 1);
-  clients_.saved(0, 1, 2);
+  clients_.saved(0, 1, 2, 0);
   EXPECT_EQ(stop.outcome, Outcome::done);
   EXPECT_EQ(stop.copies, 1);
 }

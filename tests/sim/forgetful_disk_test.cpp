@@ -229,6 +229,38 @@ TEST(ForgetfulDisk, FormattedOnesDoNotStandInForTheOnlyOneWithAState) {
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
 }
 
+TEST(ForgetfulDisk, AFormattedOneVouchesForNothingBesideOneThatKnowsOfAStart) {
+  store::MemoryDisk formatted;
+  store::Log(formatted).format();
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.judged = false;
+  black_out(plant);
+  // Those two are as if they had just been added, and had no copy yet.
+  edit_start(plant, 2, [](auto& start) { start.receipt = {}; });
+  plant.host(1).disk().replace(plant.host(2).disk().contents());
+  plant.host(0).disk().replace(formatted.file);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_FALSE(plant.world.resume(0, false, {}));
+}
+
+TEST(ForgetfulDisk, AnyOneThatSurvivesShowsThatAFirstRunBegan) {
+  store::MemoryDisk formatted;
+  store::Log(formatted).format();
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.judged = false;
+  black_out(plant);
+  for (const std::uint32_t host : {0, 1, 2}) plant.host(host).disk().replace(formatted.file);
+  plant.host(2).disk().set_delay(1s);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 5s));
+  black_out(plant);
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace(formatted.file);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_FALSE(plant.world.resume(0, false, {}));
+}
+
 TEST(ForgetfulDisk, AResumeBesideOneComesBackStopped) {
   Scenario plant({.hosts = 2, .clients = 0});
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);

@@ -39,7 +39,7 @@ TEST(KnownBugProtection, ADeathAmidALargeRecordOnAGigabitLinkDegradesNoScan) {
 // one-fault-degrades-a-scan.md
 TEST(KnownBugProtection, OneFaultDegradesNoScan) {
   for (const auto& [family, seed] :
-       {std::pair{"deploy", 75007798}, {"links", 74001438}, {"switch", 17716}}) {
+       {std::pair{"deploy", 75007798}, {"links", 74001438}, {"switch", 44609}}) {
     const History history = run_history(family_named(family), seed);
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "degraded");
   }

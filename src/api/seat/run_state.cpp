@@ -37,6 +37,17 @@ std::string describe_restart(const replica::Request& request) {
   return fmt::format("Restored cycle {}, {}. {}", restored, age, loss);
 }
 
+std::string describe_doubt(const replica::Request& request) {
+  if (!request.begins_stopped()) return "";
+  using replica::StopDoubt;
+  return fmt::format(
+      " It is STOPPED, since {}. Check its values, and then give `vplc start`.",
+      request.doubt == StopDoubt::missing_disk ? "a missing disk may have had a stop"
+      : request.doubt == StopDoubt::one_disk
+          ? "it last ran with one disk, and no other can show that it got no stop"
+          : "it ran on for seconds after the newest saved state, and may have got a stop");
+}
+
 std::string describe_repeat(SeatVisit& visit) {
   return fmt::format("{} {}", kRepeat, describe_state(visit, visit.entered()));
 }
@@ -172,6 +183,7 @@ client::Reply stop(SeatVisit& visit) {
     if (!again.done())
       return {.result = client::Result::unknown, .message = std::move(again.message)};
     reply.copies = again.copies;
+    reply.lacks_receipt = again.lacks_receipt;
   }
   return visit.confirm_on_two_disks(std::move(reply), "stop",
                                     "is put back to an older copy, a resume can run the machine");
@@ -183,6 +195,7 @@ client::Reply restart(SeatVisit& visit) {
   const bool let_go = visit.seat().ran_since_move || !objection_of_former_hosts(visit, force);
   const auto request = visit.new_request(Kind::restart);
   request->force = force;
+  request->starts = visit.call().starts;
   request->former_hosts_let_go = let_go;
   if (request->force) request->off_posts = posts_named(visit.controller().io, visit.call().value);
   request->deadline += kSeatPatience;  // Most of its hosts' disks must sync, however slowly.
@@ -197,12 +210,9 @@ client::Reply restart(SeatVisit& visit) {
     visit.await_seat([&] { return visit.seat().role == Role::primary; });
     reply.age = request->age;
     reply.bad_disks = request->bad_disks;
-    return saying(
-        std::move(reply),
-        describe_restart(*request) + describe_displaced(visit, *request) +
-            (request->begins_stopped() ? " It is STOPPED, since a missing disk may have had a "
-                                         "stop. Check its values, and then give `vplc start`."
-                                       : ""));
+    return saying(std::move(reply), describe_restart(*request) +
+                                        describe_displaced(visit, *request) +
+                                        describe_doubt(*request));
   });
 }
 

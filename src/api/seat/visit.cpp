@@ -177,7 +177,8 @@ client::Reply SeatVisit::reply_to(const replica::Request& request, replica::Outc
   client::Reply reply{
       .result = client::Result::done,
       .scan = request.repeated && !request.change ? request.first_entered : request.scan,
-      .copies = request.copies};
+      .copies = request.copies,
+      .lacks_receipt = request.lacks_receipt};
   if (call_.verb != client::Verb::write && call_.verb != client::Verb::write_several) return reply;
   return confirm_on_two_disks(std::move(reply), "write");
 }

@@ -116,6 +116,10 @@ std::string text(const wire::Saved& m) {
   return fmt::format("saved cycle={} seats={:b}", m.receipt.cycle, m.receipt.seats);
 }
 
+std::string text(const wire::Kept& m) {
+  return fmt::format("kept cycle={} seats={:b}", m.receipt.cycle, m.receipt.seats);
+}
+
 std::string text(const wire::Want& m) {
   return fmt::format("want receiver={} epoch={} stream={:x} version={}{}{}", m.receiver,
                      number(m.epoch), m.stream, m.version,
@@ -160,8 +164,8 @@ std::string describe(const wire::Datagram& datagram) {
   for (const Parcel& parcel : parcels_of(datagram)) {
     result += fmt::format(
         "[#{} {}]", parcel.controller,
-        text_of<Saved, SharedFrame, SharedClaim, Hail, Here, Frame, Answer, Claim, Vote, Sync, Ack,
-                Dismiss, Dismissed, Survey, Report, Word, Want, Values>(parcel));
+        text_of<Saved, Kept, SharedFrame, SharedClaim, Hail, Here, Frame, Answer, Claim, Vote, Sync,
+                Ack, Dismiss, Dismissed, Survey, Report, Word, Want, Values>(parcel));
   }
   return result;
 }

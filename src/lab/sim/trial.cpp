@@ -16,7 +16,12 @@ bool Trial::start() {
   world.start_hosts();
   // If a spare answers first, the usual standby has to prove itself before it takes its place.
   const Duration limit = 2s + periods(40);
-  if (!await([&] { return world.all_at_home(); }, limit, "the plant did not start")) return false;
+  // A standby whose host is busy with long scans of its own may change places with the other.
+  const Duration any_order_from = shape.scan_cost * 4 >= shape.period ? world.now() + 2s : kForever;
+  const auto is_ready = [&] {
+    return world.all_at_home() || (world.now() >= any_order_from && world.all_complete());
+  };
+  if (!await(is_ready, limit, "the plant did not start")) return false;
   for (std::uint32_t i = 0; i < shape.clients * shape.controllers; ++i) {
     clients_.emplace_back(world, i % shape.controllers);
   }

@@ -436,12 +436,13 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   });
 }
 
-void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed) {
+void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     if (entry.stage != Stage::secure || entry.request->scan.cycle > cycle) return std::nullopt;
     if (copies < needed && writes_values(*entry.request) && !(entry.is_alone && copies == 1))
       return std::nullopt;
     entry.request->copies = copies;
+    entry.request->lacks_receipt = entry.request->scan.cycle > known;
     return Outcome::done;
   });
 }
@@ -461,6 +462,15 @@ bool Clients::holds_a_change() const {
 bool Clients::want_secure_scan() const {
   return std::ranges::any_of(entries(),
                              [](const Entry& entry) { return entry.stage != Stage::secure; });
+}
+
+Cycle Clients::last_write_by(Cycle cycle) const {
+  Cycle last = 0;
+  for (const Entry& entry : entries()) {
+    if (entry.stage == Stage::secure && entry.request->scan.cycle <= cycle)
+      last = std::max(last, entry.request->scan.cycle);
+  }
+  return last;
 }
 
 Instant Clients::deadline() const {

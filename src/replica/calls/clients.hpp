@@ -49,12 +49,15 @@ class Clients {
   /// The image holds a secure scan.
   void secured(Image& image, ScanId scan, std::uint8_t copies);
   /// The disks of so many `copies` have reached `cycle`. A write of values waits for `needed`.
-  void saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed);
+  /// A write of a later cycle than `known` lacks a third seat's receipt.
+  void saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known);
   void expire(Instant now);
 
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] bool holds_a_change() const;
   [[nodiscard]] bool want_secure_scan() const;
+  /// The latest cycle up to `cycle` with a write that waits for its answer, or 0.
+  [[nodiscard]] Cycle last_write_by(Cycle cycle) const;
   [[nodiscard]] Instant deadline() const;
 
  private:

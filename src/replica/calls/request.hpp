@@ -83,6 +83,17 @@ enum class Outcome : std::uint8_t {
 /// Only `start` ends an operator's stop. `run` clears a fault.
 enum class RunCommand : std::uint8_t { none, run, stop, start };
 
+/// Why the disks that a resume has seen may lack an operator's stop.
+enum class StopDoubt : std::uint8_t {
+  none,
+  /// One is silent or bad.
+  missing_disk,
+  /// The run ended on one disk, which may since have been put back to an older copy.
+  one_disk,
+  /// Couplers have seen the run go on for long after the newest state.
+  old_state,
+};
+
 /// Makes a read one of a subscription's, which takes no other call's place.
 struct Sampling {
   /// In place of `Request::region`. They are copied one after another.
@@ -175,6 +186,8 @@ class Request {
 
   /// Restart: take an old state, or none, rather than wait for a silent host.
   bool force = false;
+  /// Restart: it runs in spite of a StopDoubt. A stop that is on record still stands.
+  bool starts = false;
   /// Restart: the segments that the operator declares to be switched off.
   std::uint64_t off_posts = 0;
   /// Restart: none of Past::former_hosts has a seat from before the move.
@@ -193,6 +206,8 @@ class Request {
   Duration time{};
   /// Result: how many copies hold that scan.
   std::uint8_t copies = 0;
+  /// Result of a write: the controller has a third host, and no third disk knows of the write.
+  bool lacks_receipt = false;
   /// Result of a `force_command`: the table was full, or had no such force to release.
   bool force_refused = false;
   /// Result of `restart`: the highest cycle that any coupler reports as applied.
@@ -209,8 +224,10 @@ class Request {
   /// Result of `restart`: the segments that did not answer, and are not in `off_posts`.
   std::uint64_t silent_posts = 0;
 
-  /// Result of `restart`: the run begins stopped, since a missing disk may have had a stop.
-  [[nodiscard]] bool begins_stopped() const { return (bad_disks | silent_seats) != 0; }
+  /// Result of `restart`.
+  StopDoubt doubt = StopDoubt::none;
+
+  [[nodiscard]] bool begins_stopped() const { return doubt != StopDoubt::none && !starts; }
 };
 
 }  // namespace vplc::replica

@@ -107,6 +107,12 @@ wire::DiskReceipt Group::saved(Duration patience) const {
   return receipt;
 }
 
+std::uint64_t Group::seats() const {
+  std::uint64_t seats = bit(copy_.context.spec.seat);
+  for (std::size_t place = 0; place < standbys_; ++place) seats |= bit(seat_at(place));
+  return seats;
+}
+
 void Group::put_best_standby_first() {
   if (standbys_ < kMostStandbys) return;
   const auto drawbacks = [&](const Feed& feed) {

@@ -100,6 +100,8 @@ class Group {
   /// What is on this disk, and on that of every standby that keeps pace. Once two disks have a
   /// cycle, a third is passed over if it fails, or if that scan is older than `patience`.
   [[nodiscard]] wire::DiskReceipt saved(Duration patience) const;
+  /// The seats of the primary and its standbys.
+  [[nodiscard]] std::uint64_t seats() const;
 
  private:
   /// The word of the standby in this place is enough to release the newest scan.

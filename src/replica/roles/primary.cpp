@@ -509,16 +509,22 @@ std::uint8_t Primary::disks_needed() const {
 }
 
 void Primary::confirm_writes() {
-  receipts_.issue(copy_, group_);
+  receipts_.issue();
   if (clients_.empty()) return;
   const wire::DiskReceipt saved = group_.saved(kPatienceWithDisk);
   const auto disks = static_cast<std::uint8_t>(std::popcount(saved.seats));
   confirmed_ = std::max(confirmed_, saved.cycle);
   const Cycle vouched = copy_.tenure.vouched_writes(copy_.held, 1 + group_.holders(),
                                                     copy_.rivals.seats(), copy_.ledger());
-  clients_.saved(std::min(saved.cycle, vouched), disks, disks_needed());
-  // Commands do not wait for the seats.
-  if (vouched < saved.cycle) clients_.saved(saved.cycle, disks, UINT8_MAX);
+  const Cycle settled = receipts_.settle(saved, clients_.last_write_by(saved.cycle));
+  clients_.saved(std::min(settled, vouched), disks, disks_needed(), receipts_.known());
+  // Commands do not wait for the seats to vouch.
+  if (vouched < settled) clients_.saved(settled, disks, UINT8_MAX, receipts_.known());
+}
+
+void Primary::on_kept(const wire::Kept& kept) {
+  receipts_.on_kept(kept);
+  confirm_writes();
 }
 
 /// Whether a confirmed write may depend on the disk of a seat that has no copy.
@@ -712,6 +718,7 @@ void Primary::depart(Instant now) {
 }
 
 Turn Primary::poll(Instant drained) {
+  if (receipts_.poll(drained)) confirm_writes();
   clients_.expire(drained);
   if (copy_.suspects(detector_, group_.awaited_seat(), drained, group_.covers()) ||
       drained >= std::min(outbid_at_, deaf_at_)) {
@@ -754,7 +761,7 @@ Instant Primary::deadline() const {
                                                   : std::min({scan_at(), regroup_at(), depart_at_});
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
                    succession_.deadline(), postpone_at_, outbid_at_, deaf_at_, clients_.deadline(),
-                   press_at_, may_scan_ahead() ? scan_at() : kNever});
+                   receipts_.deadline(), press_at_, may_scan_ahead() ? scan_at() : kNever});
 }
 
 void Primary::describe(SeatStatus& status) const {

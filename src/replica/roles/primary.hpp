@@ -25,6 +25,7 @@ class Primary {
   Turn on_report(const wire::Report& report, Instant arrived);
   Turn on_paths(Instant arrived) { return proceed(arrived); }
   void on_saved() { confirm_writes(); }
+  void on_kept(const wire::Kept& kept);
   void submit(Request& request);
   Turn poll(Instant drained);
   /// Sends the record, if `poll` has just scanned. Its timers start here.
@@ -138,7 +139,7 @@ class Primary {
   Instant press_at_ = kNever;
   Notifier notifier_{copy_.context, copy_.image, copy_.agreed};
   RollCall roll_call_{copy_};
-  Receipts receipts_{copy_};
+  Receipts receipts_{copy_, group_};
 };
 
 }  // namespace vplc::replica

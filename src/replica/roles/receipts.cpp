@@ -6,36 +6,126 @@ namespace {
 constexpr Duration kRoutineEvery = 1s;
 /// So that they add little to the traffic of a slow controller.
 constexpr Cycle kLeastScansBetween = 20;
-/// Each costs a spare seat's disk a sync.
+/// Of those that no write waits for, since each costs a spare seat's disk a sync.
 constexpr Duration kLeastBetweenUrgent = 250ms;
-
-void send(Copy& copy, wire::DiskReceipt receipt, std::uint64_t seats, bool urgent) {
-  const wire::Saved saved{
-      {.birth = copy.ledger().birth, .pedigree = copy.ledger().pedigree}, receipt, urgent};
-  for (const SeatIndex seat : Bits(seats)) {
-    seat == copy.context.spec.seat ? copy.storage.keep_receipt(saved)
-                                   : copy.context.to_seat(seat, saved);
-  }
-}
+/// A seat that is up answers at once, whatever its disk does.
+constexpr Duration kPatienceWithSilence = 50ms;
+constexpr Duration kAskAgainAfter = 10ms;
+/// In a power cut, one server outlives the others by less than this.
+constexpr Duration kLongestHoldUp = 500ms;
 
 }  // namespace
 
-void Receipts::issue(Copy& copy, const Group& group) {
-  const Cycle cycle = copy.held.cycle;
-  const Duration period = copy.context.timing.period;
-  if (cycle >= routine_from_) {
-    // A takeover has no time for one.
-    if (routine_from_ != 0) send(copy, group.saved(kRoutineEvery), copy.context.all_seats(), false);
-    const Cycle step = std::max<Cycle>(kRoutineEvery / period, kLeastScansBetween);
-    // Controllers that began together must not all send in one period.
-    routine_from_ = cycle + step + (routine_from_ != 0 ? 0 : copy.context.spec.id % step);
+Receipts::Receipts(Copy& copy, const Group& group) : copy_(copy), group_(group) {
+  // Most often this primary has just replaced such a seat, which is dead.
+  for (const SeatIndex seat : Bits(copy.context.other_seats() & ~group.seats())) {
+    if (copy.planner.late_lately(seat)) excused_ |= bit(seat);
   }
-  if (copy.ledger().write_count == covered_writes_ || cycle < urgent_from_) return;
-  const wire::DiskReceipt receipt = group.saved(kPatienceWithDisk);
-  if (receipt.cycle < copy.storage.writes_kept_from(copy.image)) return;
-  send(copy, receipt, copy.context.other_seats() & ~std::uint64_t{receipt.seats}, true);
-  covered_writes_ = copy.ledger().write_count;
-  urgent_from_ = cycle + kLeastBetweenUrgent / period;
+}
+
+void Receipts::send(wire::DiskReceipt receipt, std::uint64_t seats, bool urgent, bool asks) {
+  Context& context = copy_.context;
+  const wire::Saved saved{{.birth = copy_.ledger().birth, .pedigree = copy_.ledger().pedigree},
+                          receipt,
+                          urgent,
+                          static_cast<std::uint8_t>(asks ? bit(context.spec.seat) : 0)};
+  for (const SeatIndex seat : Bits(seats))
+    seat == context.spec.seat ? copy_.storage.keep_receipt(saved) : context.to_seat(seat, saved);
+}
+
+void Receipts::issue() {
+  const Cycle cycle = copy_.held.cycle;
+  // A takeover has no time for one.
+  const bool is_routine = cycle >= routine_from_ && routine_from_ != 0;
+  if (cycle >= routine_from_) {
+    const Cycle step =
+        std::max<Cycle>(kRoutineEvery / copy_.context.timing.period, kLeastScansBetween);
+    // Controllers that began together must not all send in one period.
+    routine_from_ = cycle + step + (is_routine ? 0 : copy_.context.spec.id % step);
+  }
+  const std::uint64_t failing = copy_.planner.failing_disks();
+  if (group_.size() > 0 && (failing == 0 || std::popcount(group_.seats() & ~failing) >= 2)) {
+    alone_since_ = kNever;
+  } else {
+    mark(group_.seats() & ~failing, is_routine);
+  }
+  if (is_routine) send_routine();
+}
+
+void Receipts::send_routine() {
+  const wire::DiskReceipt receipt = group_.saved(kRoutineEvery);
+  if (std::popcount(receipt.seats) < 2) return;
+  send(receipt, copy_.context.all_seats() & ~excused_, false, false);
+  send(receipt, excused_, true, true);
+}
+
+void Receipts::mark(std::uint64_t disks, bool is_routine) {
+  const Context& context = copy_.context;
+  if (disks == 0 || context.spec.seats.size() < 2) return;
+  if (alone_since_ == kNever) {
+    alone_since_ = context.now();
+    alone_from_ = copy_.held.cycle;
+    has_marked_ = false;
+  }
+  if (has_marked_ ? !is_routine : context.now() < alone_since_ + kLongestHoldUp) return;
+  const SeatIndex seat = *Bits(disks);
+  const Cycle cycle =
+      seat == context.spec.seat ? copy_.saved_cycle() : group_.find(seat)->saved_cycle();
+  // A disk that has left may have an earlier one.
+  if (cycle <= alone_from_) return;
+  send({cycle, static_cast<std::uint8_t>(disks)}, disks, !has_marked_, false);
+  has_marked_ = true;
+}
+
+Cycle Receipts::known() const {
+  const bool has_third_host = std::popcount(hosted_seats(copy_.context)) > 2;
+  return has_third_host ? known_ : std::numeric_limits<Cycle>::max();
+}
+
+Cycle Receipts::settle(wire::DiskReceipt saved, Cycle written) {
+  const int disks = std::popcount(saved.seats);
+  if (disks < 2) return saved.cycle;
+  if (disks > 2) known_ = std::max(known_, saved.cycle);
+  if (written > asked_.cycle && awaited_ == 0) ask(saved, disks == 2);
+  return std::min(saved.cycle, std::max(settled_, known_));
+}
+
+void Receipts::ask(wire::DiskReceipt saved, bool needs_third) {
+  const Instant now = copy_.context.now();
+  if (!needs_third && now < asked_at_ + kLeastBetweenUrgent) return;
+  const std::uint64_t others = hosted_seats(copy_.context) & ~std::uint64_t{saved.seats};
+  send(saved, others, true, needs_third);
+  asked_ = saved;
+  asked_at_ = now;
+  heard_ = 0;
+  // A standby's disk has had its time already.
+  awaited_ = needs_third ? others & ~excused_ & ~group_.seats() : 0;
+  if (awaited_ == 0) settled_ = saved.cycle;
+  ask_again_at_ = awaited_ != 0 ? now + kAskAgainAfter : kNever;
+}
+
+void Receipts::on_kept(const wire::Kept& kept) {
+  heard_ |= bit(kept.seat);
+  if (kept.receipt.cycle >= excused_in_) excused_ &= ~bit(kept.seat);
+  if (std::popcount(kept.receipt.seats | bit(kept.seat)) < 3) return;
+  known_ = std::max(known_, kept.receipt.cycle);
+  if (known_ < asked_.cycle) return;
+  awaited_ = 0;
+  ask_again_at_ = kNever;
+}
+
+bool Receipts::follow_up(Instant now) {
+  const Duration patience =
+      (heard_ & awaited_) != 0 ? kPatienceWithDisk : kPatienceWithSilence + copy_.context.lag();
+  if (now < asked_at_ + patience) {
+    send(asked_, awaited_, true, true);
+    ask_again_at_ = now + std::max(kAskAgainAfter, (now - asked_at_) / 4);
+    return false;
+  }
+  excused_ |= std::exchange(awaited_, 0);
+  settled_ = excused_in_ = asked_.cycle;
+  ask_again_at_ = kNever;
+  return true;
 }
 
 }  // namespace vplc::replica

@@ -153,9 +153,21 @@ std::uint64_t Census::bad_disks(SeatIndex seat) const {
   if (newest.stored)
     return keepers(seat) & (lost | (reported_ & ~born(newest.disk.birth)) | rivals_of(seat) |
                             gone_back(newest.disk.birth));
-  // Beside a log that knows of a start, two formatted ones may have replaced those of its copies.
-  if (latest_start(reported_) != Epoch::none && std::popcount(lost) >= 2) return lost;
-  return (lost & unformatted()) | gone_back(latest_birth());
+  // Every seat records a first start, so a formatted log that lacks it may be a replacement.
+  const bool has_begun = latest_start(reported_) != Epoch::none;
+  return (has_begun ? lost : lost & unformatted()) | gone_back(latest_birth());
+}
+
+bool Census::ran_on_one_disk(SeatIndex seat) const {
+  const Report& newest = reports_[seat];
+  if (newest.stored_final || std::popcount(hosted_seats(context_)) < 2) return false;
+  return (born(newest.disk.birth) & where([&](const Report& witness) {
+            const wire::DiskReceipt receipt = witness.disk.receipt;
+            const auto has_it = [&](const Report& each) {
+              return each.stored.cycle >= receipt.cycle;
+            };
+            return std::popcount(receipt.seats) == 1 && std::popcount(where(has_it)) < 2;
+          })) != 0;
 }
 
 bool Census::may_have_lost_writes(SeatIndex seat) const {
@@ -212,6 +224,7 @@ Census::Verdict Census::judge(SeatIndex seat) const {
       if (report.stored || report.disk.birth > newest.disk.birth) verdict.refuted = true;
       continue;
     }
+    if (report.disk.receipt.cycle > newest.stored.cycle) verdict.refuted = true;
     if (!is_first && !newest.disk.stored_pedigree.covers(report.disk.pedigree))
       verdict.refuted = true;
     if (report.started <= newest.stored_epoch) continue;

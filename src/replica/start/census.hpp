@@ -61,6 +61,8 @@ class Census {
   [[nodiscard]] std::uint64_t bad_disks(SeatIndex seat) const;
   /// Whether those may have been all the disks that had a confirmed write.
   [[nodiscard]] bool may_have_lost_writes(SeatIndex seat) const;
+  /// Whether the run of the state at that seat had come down to one disk when it was lost.
+  [[nodiscard]] bool ran_on_one_disk(SeatIndex seat) const;
 
   /// Whether the state at a seat, or its lack of one, is where the last run ended.
   struct Verdict {

@@ -30,6 +30,9 @@ constexpr std::int64_t kLeastTicksPerGain = 32;
 constexpr Duration kShortestPeriod = 1ms;
 /// A running copy's disk is no further behind, unless an alarm says so.
 constexpr Duration kOldestSave = 1s;
+/// A state that is so far behind the couplers is from a disk that stopped saving, or has gone back.
+constexpr Duration kOldestTrustedSave = 3 * kOldestSave;
+constexpr Cycle kMostTrustedScans = 3;
 
 Duration idle_pause(Duration waited) {
   return std::min(waited / 4, kLongestIdlePause);
@@ -195,6 +198,9 @@ void Starter::on_report(const wire::Report& report) {
 }
 
 void Starter::on_recording(const wire::Report& report) {
+  // A seat that began a start of its own at the same moment agrees to no other.
+  if (report.disk_fails || (report.start_saved && report.started > report.abandoned))
+    marked_ |= bit(report.seat);
   if (phase_ != Phase::recording || report.started != start_ || report.disk.birth != birth_) return;
   const bool was_shown =
       has_bit(census_.reported(), report.seat) && report.stored == census_[report.seat].stored;
@@ -233,6 +239,9 @@ bool Starter::needs_every_seat() const {
 bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
   // A resume's kind vouches that a majority has it without the silent seats, even if they wake.
   if (lost_) recorded &= ~missed_;
+  // Any one disk that survives must show that the controller has run. See spec/founding.
+  const bool is_first = !lost_ && !census_[context_.spec.seat].stored;
+  if (is_first && (hosted_seats(context_) & ~recorded & ~marked_) != 0) return false;
   return is_majority(recorded) && (!needs_every_seat() || (hosted_seats(context_) & ~agreed) == 0);
 }
 
@@ -274,11 +283,20 @@ void Starter::judge(SeatIndex newest, Instant now) {
   says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
+StopDoubt Starter::doubt_of(SeatIndex newest) const {
+  if ((census_.bad_disks(newest) | missed_) != 0) return StopDoubt::missing_disk;
+  if (census_.ran_on_one_disk(newest)) return StopDoubt::one_disk;
+  const Cycle stored = std::max(census_[newest].stored.cycle, context_.spec.first_cycle);
+  const Cycle slack = std::max<Cycle>(kOldestTrustedSave / context_.spec.period, kMostTrustedScans);
+  return last_applied_ > stored + slack ? StopDoubt::old_state : StopDoubt::none;
+}
+
 std::optional<Outcome> Starter::refusal(SeatIndex newest) {
   Request& request = *request_;
   request.seat = newest;
   request.bad_disks = lost_ ? census_.bad_disks(newest) : 0;
   request.silent_seats = lost_ ? missed_ : 0;
+  request.doubt = lost_ ? doubt_of(newest) : StopDoubt::none;
   request.displaced_seats = census_.disputing(newest);
   if (!request.force) request.displaced_seats |= census_.rivals_of(newest);
   request.silent_posts = context_.editions.newest().posts & ~answered_ & ~request.off_posts;
@@ -437,7 +455,7 @@ void Starter::begin_recording(Instant now) {
 void Starter::seek_agreement(Instant now) {
   phase_ = Phase::recording;
   ticket_ = context_.services.draw();
-  agreed_ = agreed_lately_ = recorded_ = awaited_ = 0;
+  agreed_ = agreed_lately_ = recorded_ = marked_ = awaited_ = 0;
   recording_since_ = now;
   give_up_at_ = now + kRecordSilence;
   next_at_ = now + kRecordRetry;
@@ -572,7 +590,8 @@ std::optional<Launch> Starter::launch() {
     const bool trusts_date = resumes == 1 && restored.age >= Duration() && dated > cycle;
     cycle = std::max(cycle, dated) + (trusts_date ? 0 : resumes * kResumeCycles);
     cycle = std::max(cycle, last_applied_ + 1);
-    if (request_ != nullptr && request_->begins_stopped()) ledger.given_up.add(stored.cycle, cycle);
+    if (request_ != nullptr && request_->doubt == StopDoubt::missing_disk)
+      ledger.given_up.add(stored.cycle, cycle);
     if (stored) ledger.lost_scans += scans_lost(stored.cycle, applied, restored.age, spec.period);
   }
   ledger.lost_scans = std::min<std::uint64_t>(ledger.lost_scans, UINT32_MAX);

@@ -8,7 +8,8 @@
 //    so all of them have shown their disks and given up their copies.
 //  - Beside a silent seat, whose run may go on, a resume first sees that enough disks take writes.
 //    It then fences every segment that is not declared off, and has the seats agree once more.
-//  - A resume with a bad or silent disk begins stopped.
+//  - A resume begins stopped unless the disks show that they have every stop.
+//  - A first run waits until every disk that works has its start.
 //  - The first run after a move is a resume, which waits until the former hosts have let go.
 #pragma once
 
@@ -80,6 +81,7 @@ class Starter {
   /// Whether some seat has a copy, or is starting one. If so, this attempt is over.
   bool gives_way(Instant now);
   void judge(SeatIndex newest, Instant now);
+  [[nodiscard]] StopDoubt doubt_of(SeatIndex newest) const;
   /// Fills in the request's results, and says why it may not resume from the state at that seat.
   std::optional<Outcome> refusal(SeatIndex newest);
   /// Whether this seat may begin a run that no operator has asked for.
@@ -140,6 +142,8 @@ class Starter {
   std::uint64_t agreed_ = 0;
   std::uint64_t agreed_lately_ = 0;
   std::uint64_t recorded_ = 0;
+  /// Those whose disks have any start, or take no writes.
+  std::uint64_t marked_ = 0;
   /// Once it tests the seats' disks: those that have passed.
   std::optional<std::uint64_t> sound_disks_;
   /// Segments that answered the survey. Each leaves the set once it is fenced.

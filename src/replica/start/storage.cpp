@@ -73,6 +73,7 @@ void Storage::test_disk() {
 void Storage::on_start_saved(const StartRecord& record) {
   confirmed_start_ = record;
   if (std::exchange(is_under_test_, false)) tested_at_ = context_.now();
+  tell_of_receipt();
 }
 
 void Storage::note_start(Epoch epoch, const wire::Pedigree& pedigree) {
@@ -142,9 +143,22 @@ bool Storage::take_hold(Hold hold) {
 }
 
 void Storage::keep_receipt(const wire::Saved& saved) {
-  if (!is_kin(saved.descent) || saved.receipt.cycle <= start_.receipt.cycle) return;
-  start_.receipt = saved.receipt;
-  save_start(saved.urgent);
+  if (!is_kin(saved.descent)) return;
+  const bool is_new = saved.receipt.cycle > start_.receipt.cycle;
+  if (is_new) start_.receipt = saved.receipt;
+  // A routine one may have come first, and be waiting for the next routine save.
+  const bool is_awaited = saved.urgent && saved.receipt.cycle > confirmed_start_.receipt.cycle;
+  if (is_new || (is_awaited && !is_hurried_)) save_start(saved.urgent);
+  receipt_askers_ |= saved.askers & context_.other_seats();
+  if (saved.askers != 0) tell_of_receipt();
+}
+
+void Storage::tell_of_receipt() {
+  const wire::Kept kept{context_.spec.seat,
+                        {.birth = confirmed_start_.birth, .pedigree = confirmed_start_.pedigree},
+                        confirmed_start_.receipt};
+  for (const SeatIndex seat : Bits(receipt_askers_)) context_.to_seat(seat, kept);
+  if (kept.receipt == start_.receipt) receipt_askers_ = 0;
 }
 
 void Storage::catch_up(Epoch start) {

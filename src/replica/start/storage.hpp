@@ -99,7 +99,9 @@ class Storage {
  private:
   void save_start(bool urgent = true) {
     context_.services.platform.save_start(context_.spec.id, start_, urgent);
+    is_hurried_ = urgent;
   }
+  void tell_of_receipt();
 
   Context& context_;
   Checkpoint offered_;
@@ -109,6 +111,10 @@ class Storage {
   StartRecord confirmed_start_;
   Instant tested_at_ = Instant::min();
   bool is_under_test_ = false;
+  /// The last `save_start` was urgent.
+  bool is_hurried_ = false;
+  /// The seats that wait to hear that the disk has the latest receipt.
+  std::uint8_t receipt_askers_ = 0;
   bool idle_ = false;
   bool offered_fault_ = false;
   std::uint64_t anchor_;
