@@ -126,6 +126,13 @@ client::PlantStatus survey(const Session& session) {
   return status;
 }
 
+/// Some host has long been waiting for a silent one, without which it cannot start the controller.
+bool awaits_hosts(const client::PlantStatus& status, const plant::Controller& controller) {
+  return std::ranges::any_of(status.hosts, [&](const std::optional<client::HostReport>& host) {
+    return host && host->start_awaits.contains(controller.id);
+  });
+}
+
 /// One that is refused holds up no other.
 int resume_lost() {
   const Survey whole = survey_plant(plant_file, plant::Access::operate);
@@ -152,8 +159,13 @@ int resume_lost() {
     std::vector<std::uint32_t> starting;
     for (const std::uint32_t controller : undecided) {
       const client::State state = status.controllers[controller].state;
-      if (state == client::State::lost) lost.push_back(controller);
-      if (state == client::State::starting) starting.push_back(controller);
+      const bool is_held_up = state == client::State::starting && how.force &&
+                              awaits_hosts(status, session.plant.controllers[controller]);
+      if (state == client::State::lost || is_held_up) {
+        lost.push_back(controller);
+      } else if (state == client::State::starting) {
+        starting.push_back(controller);
+      }
     }
     in_parallel(
         lost.size(), [&](std::size_t at) { resume_one(lost[at]); },

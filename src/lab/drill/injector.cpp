@@ -73,7 +73,7 @@ std::string resume(const plant::Plant& plant, const client::Client& client,
   const Instant give_up = os::now() + long_enough(plant, kErrandTime);
   for (const std::uint32_t index : controllers) {
     complaint = insist("resume " + plant.controllers[index].name, give_up,
-                       [&] { return client.resume(index); });
+                       [&] { return client.resume(index, client::kCallTimeout, {.starts = true}); });
     if (!complaint.empty()) break;
   }
   return complaint;

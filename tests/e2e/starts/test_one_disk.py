@@ -37,6 +37,15 @@ class OneDiskTest(HostsCase):
         self.assertNotIn("STOPPED", self.resume_after_a_power_cut("--start"))
         self.assert_runs_with(4711)
 
+    def test_force_resumes_all_that_a_missing_host_holds_up_after_a_clean_stop(self):
+        self.stop_hosts()
+        for host in "ab":
+            self.start_host(host)
+        self.wait_for_state("starting")
+        self.assertIn("1 of 1", self.run_vplc("resume", self.plant, "--lost", "--force").stdout)
+        self.wait_for_state("stopped")
+        self.assertEqual(self.read("steady", "Setpoint"), 4711)
+
     def test_a_write_beside_a_dead_host_says_that_it_has_no_receipt(self):
         self.kill("a")
         self.wait_for(lambda: self.status_of("steady")["standbys"] in (["b"], ["c"]), "two copies")
