@@ -72,8 +72,9 @@ std::string resume(const plant::Plant& plant, const client::Client& client,
   std::string complaint;
   const Instant give_up = os::now() + long_enough(plant, kErrandTime);
   for (const std::uint32_t index : controllers) {
-    complaint = insist("resume " + plant.controllers[index].name, give_up,
-                       [&] { return client.resume(index, client::kCallTimeout, {.starts = true}); });
+    complaint = insist("resume " + plant.controllers[index].name, give_up, [&] {
+      return client.resume(index, client::kCallTimeout, {.starts = true});
+    });
     if (!complaint.empty()) break;
   }
   return complaint;

@@ -48,7 +48,10 @@ void Desk::look() {
                   lost.size()));
   std::atomic<std::size_t> resumed = 0;
   in_parallel(
-      lost.size(), [&](std::size_t at) { resumed += client_.resume(lost[at], client::kCallTimeout, {.starts = true}).done() ? 1 : 0; },
+      lost.size(),
+      [&](std::size_t at) {
+        resumed += client_.resume(lost[at], client::kCallTimeout, {.starts = true}).done() ? 1 : 0;
+      },
       kResumesAtOnce);
   say(fmt::format("Resumed {} of {} lost controllers", resumed.load(), lost.size()));
 }
