@@ -62,6 +62,22 @@ and gets one bundle. The sender's program knows only which of its variables may 
   The sender's other seats therefore pass requests and values on. My first form did so on any second request. At a start with 64 KB it sent everything twice, outside the pacer, and
   a claim followed. Now a relay is used only if the owner has been sending in vain.
 
+## After a takeover
+
+Each seat of a sender has its own stream of versions, so a takeover at either end sent every bundle again. With 64 KB to each of 40 receivers at 100 Mbit/s, that takes longer than their watchdogs.
+
+| Option | Result |
+|---|---|
+| Name the whole bundle by its hash | Not built. One counter beside a still recipe changes that name in every scan |
+| Replicate the versions | Not built. Each receiver would add to the sender's records, and a receiver's takeover would gain nothing |
+| **A digest of each sixteenth, sent with the list** | Chosen. It adds 128 bytes to a request for a large bundle, about once a second |
+
+What a standby knows of a receiver is up to a second old. So a transfer says which pieces it leaves out and sums their digests, and the receiver checks that. Without the check, a value that had changed and changed back stayed wrong.
+A receiver's new primary has no bundle, and makes one from its variables. That is only a guess, and is never given to the program before a transfer has confirmed it.
+
+In the simulator, with both ends of 64 KB links on the host that dies, links carried 461 bytes a period over the next 20, against 7,062. With the 40 receivers on real processes, none stopped in one kill and one drain, and the longest gap was 52 ms at a period of 50.
+A seat of 0.7.0 that passed such a transfer on would drop its note, so senders do this only from level 0.8.
+
 ## Cost
 
 `bench/links.py`, µs of the hosts' own code for a scan with one link in and one out. The kernel's share is 0.8 of a datagram more. Each is one run of 2 s on a shared machine.

@@ -4,6 +4,8 @@
 // it, and then its value. The bundle travels in blocks, and only those that the receiver may lack.
 #pragma once
 
+#include <array>
+
 #include "wire/message.hpp"
 
 namespace vplc::wire {
@@ -21,6 +23,30 @@ struct Wanted {
   std::uint64_t size = 0;
 
   static void fields(auto& m, auto& io) { io(m.key, m.size); }
+};
+
+/// A large bundle counts as so many equal pieces, so that a new stream need not repeat them all.
+inline constexpr std::size_t kBundlePieces = 16;
+
+/// A digest of each piece.
+struct Pieces {
+  std::array<Digest, kBundlePieces> digests{};
+
+  bool operator==(const Pieces&) const = default;
+  static void fields(auto& m, auto& io) {
+    for (auto& digest : m.digests) io(digest);
+  }
+};
+
+/// The pieces that a transfer leaves out, since the receiver had them when it last asked.
+struct Kept {
+  /// A bit for each.
+  std::uint16_t pieces = 0;
+  /// Of their digests. A receiver that no longer has them all passes the transfer over.
+  Digest sum;
+
+  bool operator==(const Kept&) const = default;
+  static void fields(auto& m, auto& io) { io(m.pieces, m.sum); }
 };
 
 enum class Urgency : std::uint8_t {
@@ -54,10 +80,13 @@ struct Want {
   ByteView missing;
   /// A run of Wanted. Left out for a seat that has answered this ticket.
   ByteView list;
+  /// With the list of a large bundle: what it holds, from whichever stream.
+  Pieces held;
 
   static void fields(auto& m, auto& io) {
     io(m.receiver, m.epoch, m.ticket, m.lane, m.asked, m.quiet, m.urgency, m.relay, m.stream,
        m.version, m.missing, m.list);
+    io.trailer(m.held);
   }
 };
 
@@ -105,11 +134,14 @@ struct Values {
   /// Each block's number, then its bytes. The bundle's last block may be short.
   ByteView blocks;
   Onward onward;
+  /// Only where `from` is 0.
+  Kept kept;
 
   static void fields(auto& m, auto& io) {
     io(m.sender, m.senders_seat, m.relayed, m.ticket, m.stream, m.from, m.version, m.origin,
        m.fragment, m.fragments, m.blocks);
     io.optional(m.onward);
+    io.trailer(m.kept);
   }
 };
 

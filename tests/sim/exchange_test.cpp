@@ -1,6 +1,4 @@
 // Links between controllers. The second controller follows the first, and the first the second.
-#include <gtest/gtest-spi.h>
-
 #include "plant/placement/link_flows.hpp"
 #include "replica/exchange/feed_note.hpp"
 #include "sim/scenario.hpp"
@@ -81,17 +79,61 @@ TEST(Links, StayValidWhenOneHostWithBothEndsDies) {
   }
 }
 
-TEST(KnownBugLinks, ATakeoverSendsNoLargeValueAgainThatHasNotChanged) {
-  Scenario plant(linked([](Shape& each) {
-    each.large = true;
-    each.clients = 0;
-  }));
-  for (std::uint32_t i = 0; i < 2; ++i) write_tag(plant.world, i, "Churn", 0);
-  plant.run_periods(100);
-  ASSERT_LT(link_bytes(plant, 20), 1000);
+/// Has large links whose recipes stand still. The sender's hosts are not the receiver's.
+class StillRecipes : public Scenario {
+ public:
+  explicit StillRecipes(Level level = kNewestLevel) : Scenario(kShape, setup_at(level)) {
+    for (std::uint32_t i = 0; i < 2; ++i) write_tag(world, i, "Churn", 0);
+    run_periods(100);
+    // Its standbys now know what the receiver holds.
+    world.run_for(1s);
+  }
+
+ private:
+  static constexpr Shape kShape{.hosts = 6,
+                                .controllers = 2,
+                                .standbys = 2,
+                                .clients = 0,
+                                .large = true,
+                                .linking = Linking::flagged};
+
+  static sim::Setup setup_at(Level level) {
+    sim::Setup setup = small_plant(kShape, 1);
+    setup.plant.level = level;
+    setup.plant.controllers[0].seats = {0, 2, 3};
+    setup.plant.controllers[1].seats = {1, 4, 5};
+    return setup;
+  }
+};
+
+TEST(Links, ATakeoverSendsNoLargeValueAgainThatHasNotChanged) {
+  // The host has the sender of one link, and the receiver of the other.
+  for (const Level level : {Level::k0_7, Level::k0_8}) {
+    StillRecipes plant(level);
+    ASSERT_LT(link_bytes(plant, 20), 1000);
+    plant.host(0).crash();
+    const double bytes = link_bytes(plant, 20);
+    EXPECT_EQ(bytes < 2000, level == Level::k0_8) << bytes;
+    EXPECT_TRUE(is_valid(plant.world, 0) && is_valid(plant.world, 1));
+  }
+}
+
+TEST(Links, APieceThatHasChangedBackIsNotTakenForKept) {
+  StillRecipes plant;
+  World& world = plant.world;
+  world.excuse_deadlines();
+  const std::uint32_t old = read_tag(world, 0, "Recipe[9000]").value();
+  write_tag(world, 0, "Recipe[9000]", old ^ 1);
+  plant.run_periods(5);
+  ASSERT_EQ(read_tag(world, 1, "Copy[9000]"), old ^ 1);
+  // The standby that takes over believes that the receiver has the old value still.
+  world.cut(carrying(wire::Kind::values), plant.periods(20));
+  world.cut(carrying(wire::Kind::want), plant.periods(25));
+  write_tag(world, 0, "Recipe[9000]", old);
   plant.host(0).crash();
-  const double bytes = link_bytes(plant, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, 2000), "bytes");
+  world.run_for(1s);
+  EXPECT_TRUE(is_valid(world, 1));
+  EXPECT_EQ(read_tag(world, 1, "Copy[9000]"), old);
 }
 
 TEST(Links, GoRoundABrokenPathBetweenTheTwoPrimaries) {

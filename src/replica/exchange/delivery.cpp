@@ -1,5 +1,7 @@
 #include "replica/exchange/delivery.hpp"
 
+#include "replica/exchange/pieces.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -53,10 +55,13 @@ void Delivery::on_want(const wire::Want& want, Instant arrived) {
   // Only an acknowledgement that comes straight shows that the path works both ways.
   const bool went_unheard = arrived - 2 * context_->timing.period - quiet_ < sent_at_;
   if (want.list.empty() || (want.relay != wire::kNoSeat && went_unheard)) relay_ = want.relay;
+  // A seat of 0.7.0 that passed values on would drop the note of what is kept.
+  const bool holds_other = !want.list.empty() && context_->level() >= Level::k0_8 &&
+                           std::exchange(held_, want.held) != want.held;
   if (version_ == 0) return;
 
   const std::uint64_t had = want.stream == stream_ ? std::min(want.version, version_) : 0;
-  if (std::exchange(from_, had) != had) {
+  if (std::exchange(from_, had) != had || (had == 0 && holds_other)) {
     begin_transfer();
     if (from_ == version_) unsent_.reset();
   } else if (awaits_receiver() && !want.missing.empty()) {
@@ -143,8 +148,10 @@ void Delivery::put(std::uint32_t offset, ByteView bytes) {
 
 void Delivery::begin_transfer() {
   blocks_.clear();
+  kept_ = from_ == 0 ? shared_pieces(bundle_, held_) : wire::Kept();
   for (std::size_t block = 0; block < changed_in_.size(); ++block) {
-    if (changed_in_[block] > from_) blocks_.push_back(block);
+    if (changed_in_[block] > from_ && !has_bit(kept_.pieces, piece_of(block, bundle_)))
+      blocks_.push_back(block);
   }
   fragments_ = (std::max<std::size_t>(blocks_.size(), 1) - 1) / wire::kBlocksPerFragment + 1;
   unsent_.reset();
@@ -197,7 +204,8 @@ void Delivery::send(std::size_t fragment) {
                       .origin = origin_,
                       .fragment = static_cast<std::uint16_t>(fragment),
                       .fragments = static_cast<std::uint16_t>(fragments_),
-                      .blocks = blocks.written()};
+                      .blocks = blocks.written(),
+                      .kept = kept_};
   values.origin.began += clock_lead_;
   context_->services.outbox.post(channel_, receiver_, values);
   if (relay_ == wire::kNoSeat) return;

@@ -82,6 +82,9 @@ class Delivery {
   /// The version that the receiver has, and the blocks that changed after it.
   std::uint64_t from_ = 0;
   std::vector<std::uint16_t> blocks_;
+  /// What it held when it last asked, and which of that a stream's first transfer leaves out.
+  wire::Pieces held_;
+  wire::Kept kept_;
   std::size_t fragments_ = 0;
   std::bitset<wire::kMostLinkFragments> unsent_;
   Instant sent_at_ = Instant::min();

@@ -111,7 +111,7 @@ void Exchange::release(const Copy& copy) {
 }
 
 void Exchange::poll(const Copy& copy, Instant now) {
-  inflow_.poll(copy.epoch, now);
+  inflow_.poll(copy.image, copy.epoch, now);
   for (Delivery& delivery : deliveries_) delivery.poll(now);
 }
 

@@ -52,7 +52,30 @@ bool Inflow::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
   return intake == intakes_.end() || intake->on_values(values, epoch, arrived);
 }
 
-void Inflow::poll(Epoch epoch, Instant now) {
+void Inflow::guess_bundles(const Image& image) {
+  if (image.ledger().edition != edition_) return;
+  std::span rest(values_);
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    const st::Feed& feed = feeds_[index];
+    const std::span values = std::exchange(rest, rest.subspan(feed.inlets.size()));
+    Intake& intake = intakes_[index];
+    const FeedNote note = FeedNote::in(image.state().subspan(kLedgerBytes), feed);
+    if (!intake.is_large() || !note.scan ||
+        may_succeed(intake.origin(), note.scan, note.run_began, note.age))
+      continue;
+    intake.guess([&](ByteSpan bundle) {
+      for (std::size_t at = 0; at < feed.inlets.size(); ++at) {
+        bundle[0] = 1;
+        values[at].read(image.state().subspan(kLedgerBytes), &bundle[1]);
+        values[at].tracks_bundle = false;
+        bundle = bundle.subspan(1 + feed.inlets[at].end.region.size);
+      }
+    });
+  }
+}
+
+void Inflow::poll(const Image& image, Epoch epoch, Instant now) {
+  if (std::exchange(polled_in_, epoch) != epoch) guess_bundles(image);
   for (Intake& intake : intakes_) intake.poll(epoch, now);
 }
 

@@ -14,7 +14,7 @@ class Inflow {
 
   void find_senders();
   bool on_values(const wire::Values& values, Epoch epoch, Instant arrived);
-  void poll(Epoch epoch, Instant now);
+  void poll(const Image& image, Epoch epoch, Instant now);
   [[nodiscard]] Instant deadline(Epoch epoch) const;
 
   /// Call once the image has the scan's edition. See InletValue::recall.
@@ -36,6 +36,8 @@ class Inflow {
 
  private:
   void follow(const Edition& edition);
+  /// A copy that takes over has the values that the last primary was sent, though no bundle.
+  void guess_bundles(const Image& image);
   void halt_at(std::uint64_t halt) { halt_ = halt_ == 0 ? halt : std::min(halt_, halt); }
   /// Moves the note on to this scan. True if the intake's bundle is that of the note.
   static bool advance(FeedNote& note, const Intake& intake, const ScanInput& input,
@@ -45,6 +47,7 @@ class Inflow {
 
   Context& context_;
   std::uint64_t edition_ = 0;
+  Epoch polled_in_{};
   /// Keeps the feeds alive when the seat gives the edition up.
   std::shared_ptr<const st::Program> program_;
   std::span<const st::Feed> feeds_;

@@ -20,7 +20,7 @@ void InletValue::recall(Image& image, bool follows) {
     for (const Region piece : overwritten_) image.mark(piece);
     return;
   }
-  mix(image.program(), end_.region, &image.program()[difference_at_], value_.data());
+  read(image.program(), value_.data());
   std::ranges::fill(loaded_in_, scans_);
   image.mark(end_.region);
   tracks_bundle = false;

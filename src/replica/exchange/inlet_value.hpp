@@ -22,6 +22,10 @@ class InletValue {
   /// Call once the program and the forces are done.
   void note_difference(Image& image, Patcher& patcher);
 
+  /// Writes the value that a scan has left in that image.
+  void read(ByteView image, std::uint8_t* value) const {
+    mix(image, end_.region, &image[difference_at_], value);
+  }
   /// As the last scan left it.
   [[nodiscard]] st::InletState recalled_state() const { return state_; }
 

@@ -80,7 +80,13 @@ void Intake::apply(ByteView blocks) {
     copy_bytes(bytes, wire::block_of(bundle_, block).data());
     changed_[block] = 1;
     any_changes_ = true;
+    outdated_pieces_ |= bit(piece_of(block, bundle_));
   });
+}
+
+const wire::Pieces& Intake::pieces() {
+  digest_pieces(bundle_, std::exchange(outdated_pieces_, 0), pieces_);
+  return pieces_;
 }
 
 bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived) {
@@ -103,6 +109,8 @@ bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
   }
   const bool is_last = values.fragment + 1 == values.fragments;
   if (!same_stream || values.version > version_) {
+    // Once values are overdue it asks again, and says what it holds now.
+    if (values.kept.pieces != 0 && keep(pieces(), values.kept.pieces) != values.kept) return true;
     const bool follows = values.from <= (same_stream ? version_ : 0);
     if (!follows || (values.fragments > 1 && !gather(values))) {
       if (is_last) acknowledge(epoch);
@@ -132,9 +140,10 @@ bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
 
 bool Intake::gather(const wire::Values& values) {
   Transfer& transfer = transfer_;
-  if (std::tuple(transfer.stream, transfer.from, transfer.version, transfer.fragments) !=
-      std::tuple(values.stream, values.from, values.version, values.fragments)) {
-    transfer = {values.stream, values.from, values.version, values.fragments};
+  if (std::tuple(transfer.stream, transfer.from, transfer.version, transfer.fragments,
+                 transfer.kept) != std::tuple(values.stream, values.from, values.version,
+                                              values.fragments, values.kept.pieces)) {
+    transfer = {values.stream, values.from, values.version, values.fragments, values.kept.pieces};
     transfer.missing.fill(0xff);
   }
   const auto place_of = [&](std::size_t fragment) {
@@ -204,6 +213,7 @@ void Intake::poll(Epoch epoch, Instant now) {
     message.urgency = ++tries_ > 1 ? wire::Urgency::unanswered : wire::Urgency::overdue;
   }
   message.list = list_;
+  if (is_large()) message.held = pieces();
   for (const auto& channel : channels_) {
     if (channel) context_->services.outbox.post(*channel, sender_, message);
   }

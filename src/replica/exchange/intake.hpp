@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/context.hpp"
+#include "replica/exchange/pieces.hpp"
 #include "replica/state/flagged.hpp"
 #include "st/links.hpp"
 #include "wire/link_messages.hpp"
@@ -28,6 +29,19 @@ class Intake {
   void poll(Epoch epoch, Instant now);
   [[nodiscard]] Instant deadline(Epoch epoch) const;
 
+  /// Forgets its bundle, and has `fill` write a guess at the sender's. That only spares the sender
+  /// the pieces that are right.
+  void guess(auto&& fill) {
+    fill(ByteSpan(bundle_));
+    origin_ = {};
+    stream_ = 0;
+    version_ = 0;
+    transfer_ = {};
+    outdated_pieces_ = kAllPieces;
+  }
+  /// Whether its bundle may need several datagrams.
+  [[nodiscard]] bool is_large() const { return !fragments_.empty(); }
+
   /// Its scan is nothing until a bundle has come.
   [[nodiscard]] const wire::Origin& origin() const { return origin_; }
   [[nodiscard]] ByteView bundle() const { return bundle_; }
@@ -47,6 +61,7 @@ class Intake {
     std::uint64_t from = 0;
     std::uint64_t version = 0;
     std::size_t fragments = 0;
+    std::uint16_t kept = 0;
     std::size_t arrived = 0;
     std::array<std::uint8_t, wire::kMostLinkFragments / 8> missing{};
     std::array<std::uint16_t, wire::kMostLinkFragments> sizes{};
@@ -57,6 +72,7 @@ class Intake {
   void apply(ByteView blocks);
   /// True once the transfer is whole, and applied.
   bool gather(const wire::Values& values);
+  const wire::Pieces& pieces();
   [[nodiscard]] Instant overdue_at() const;
   void acknowledge(Epoch epoch);
   [[nodiscard]] wire::Want want(Epoch epoch) const;
@@ -80,6 +96,8 @@ class Intake {
   std::uint64_t version_ = 0;
   Transfer transfer_;
   Bytes fragments_;
+  wire::Pieces pieces_;
+  std::uint16_t outdated_pieces_ = kAllPieces;
 
   /// The sender's seat that it acknowledges to, and when it last heard a primary with no relay.
   SeatIndex source_ = 0;
