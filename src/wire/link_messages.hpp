@@ -39,13 +39,13 @@ struct Pieces {
 };
 
 /// The pieces that a transfer leaves out, since the receiver had them when it last asked.
-struct Kept {
+struct KeptPieces {
   /// A bit for each.
   std::uint16_t pieces = 0;
   /// Of their digests. A receiver that no longer has them all passes the transfer over.
   Digest sum;
 
-  bool operator==(const Kept&) const = default;
+  bool operator==(const KeptPieces&) const = default;
   static void fields(auto& m, auto& io) { io(m.pieces, m.sum); }
 };
 
@@ -135,7 +135,7 @@ struct Values {
   ByteView blocks;
   Onward onward;
   /// Only where `from` is 0.
-  Kept kept;
+  KeptPieces kept;
 
   static void fields(auto& m, auto& io) {
     io(m.sender, m.senders_seat, m.relayed, m.ticket, m.stream, m.from, m.version, m.origin,

@@ -148,7 +148,7 @@ void Delivery::put(std::uint32_t offset, ByteView bytes) {
 
 void Delivery::begin_transfer() {
   blocks_.clear();
-  kept_ = from_ == 0 ? shared_pieces(bundle_, held_) : wire::Kept();
+  kept_ = from_ == 0 ? shared_pieces(bundle_, held_) : wire::KeptPieces();
   for (std::size_t block = 0; block < changed_in_.size(); ++block) {
     if (changed_in_[block] > from_ && !has_bit(kept_.pieces, piece_of(block, bundle_)))
       blocks_.push_back(block);

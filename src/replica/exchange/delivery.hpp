@@ -84,7 +84,7 @@ class Delivery {
   std::vector<std::uint16_t> blocks_;
   /// What it held when it last asked, and which of that a stream's first transfer leaves out.
   wire::Pieces held_;
-  wire::Kept kept_;
+  wire::KeptPieces kept_;
   std::size_t fragments_ = 0;
   std::bitset<wire::kMostLinkFragments> unsent_;
   Instant sent_at_ = Instant::min();

@@ -25,14 +25,14 @@ void digest_pieces(ByteView bundle, std::uint16_t which, wire::Pieces& pieces) {
   }
 }
 
-wire::Kept keep(const wire::Pieces& pieces, std::uint16_t which) {
-  wire::Kept kept{which};
+wire::KeptPieces keep(const wire::Pieces& pieces, std::uint16_t which) {
+  wire::KeptPieces kept{which};
   for (const std::size_t piece : Bits(std::uint64_t{which}))
     kept.sum.value += pieces.digests[piece].value;
   return kept;
 }
 
-wire::Kept shared_pieces(ByteView bundle, const wire::Pieces& holds) {
+wire::KeptPieces shared_pieces(ByteView bundle, const wire::Pieces& holds) {
   if (holds == wire::Pieces()) return {};
   wire::Pieces own;
   digest_pieces(bundle, kAllPieces, own);

@@ -11,8 +11,8 @@ std::size_t piece_of(std::size_t block, ByteView bundle);
 /// Works out the digests of the pieces whose bits are set in `which`.
 void digest_pieces(ByteView bundle, std::uint16_t which, wire::Pieces& pieces);
 /// Those of `pieces` whose bits are set in `which`.
-wire::Kept keep(const wire::Pieces& pieces, std::uint16_t which);
+wire::KeptPieces keep(const wire::Pieces& pieces, std::uint16_t which);
 /// The pieces of the bundle that a receiver `holds` already.
-wire::Kept shared_pieces(ByteView bundle, const wire::Pieces& holds);
+wire::KeptPieces shared_pieces(ByteView bundle, const wire::Pieces& holds);
 
 }  // namespace vplc::replica
