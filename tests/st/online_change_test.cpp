@@ -618,15 +618,15 @@ TEST(ChangedTask, WaitsLongerThanEitherIntervalOnlyAsLongAsThePlanSays) {
        {Case{"<<80|50>>", hourly, 12, true}, Case{"<<80|40>>", hourly, 8, false},
         Case{"<<80|50>>", "", 8, false},
         Case{"80", "<<|PROGRAM Fast WITH F : Main;>>", 8, false}}) {
+    Edit edit = edit_of(intervals, others);
     int seen = 0;
-    for (int scans = 9; scans < 49; ++scans)
-      seen = std::max(seen, gap_of(edit_of(intervals, others), "P.n", scans));
+    for (int scans = 9; scans < 49; ++scans) seen = std::max(seen, gap_of(edit, "P.n", scans));
     EXPECT_EQ(seen, longest) << intervals << others;
     std::vector<std::string> risks;
     if (asks)
       risks.push_back(
           fmt::format("the task of P may once wait up to {} periods between two runs", longest));
-    std::vector<std::string> said = edit_of(intervals, others).deploy();
+    std::vector<std::string> said = edit.deploy();
     std::erase_if(said,
                   [](const std::string& risk) { return !risk.starts_with("the task of P "); });
     EXPECT_EQ(said, risks);
