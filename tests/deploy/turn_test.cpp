@@ -33,7 +33,7 @@ struct Site {
   }
 
   Turn look(std::uint32_t host) {
-    const Turn turn = judge_turn(plant, status(), host, hosts[host]->claims_turn);
+    Turn turn = judge_turn(plant, status(), host, hosts[host]->claims_turn);
     hosts[host]->claims_turn = turn.claims;
     return turn;
   }
