@@ -63,6 +63,23 @@ TEST(Turn, TheSecondOfThreeWaitsUntilTheFirstHasItsCopiesAgain) {
   EXPECT_TRUE(site.goes(1));
 }
 
+TEST(Turn, CopiesOfOneControllerGoOneByOneThoughSeatsAreSpare) {
+  Site site(6);
+  site.plant.controllers.resize(1);
+  const std::vector<std::uint32_t> seats = site.plant.controllers[0].seats;
+  ASSERT_GE(seats.size(), 5U);
+  site.seen.primary = seats[0];
+  site.seen.standbys = {seats[1], seats[2]};
+  ASSERT_TRUE(site.goes(seats[0]));
+  EXPECT_FALSE(site.goes(seats[1]));
+  EXPECT_FALSE(site.goes(seats[2]));
+  EXPECT_THAT(site.look(seats[2]).obstacle, HasSubstr("c0 is losing its copy on"));
+
+  site.hosts[seats[0]].reset();
+  site.seen.primary = seats[3];
+  EXPECT_TRUE(site.goes(seats[1]) || site.goes(seats[2]));
+}
+
 TEST(Turn, OneOfTwoGoesButNotTheOther) {
   Site site(2);
   ASSERT_TRUE(site.goes(1));

@@ -38,6 +38,14 @@ std::optional<std::string> obstacle(const plant::Plant& plant, client::PlantStat
     if (seen.standbys.size() < std::min<std::size_t>(seen.standbys_wanted, serving - 1)) {
       return fmt::format("{} has yet to get all its standbys", controller.name);
     }
+    // Spare seats do not help: a new copy may take longer than a stopping host waits for it.
+    std::vector<std::uint32_t> copies = seen.standbys;
+    if (seen.primary) copies.push_back(*seen.primary);
+    const auto leaving = std::ranges::find_if_not(copies, serves);
+    if (leaving != copies.end() && std::ranges::count(copies, host) > 0) {
+      return fmt::format("{} is losing its copy on {}", controller.name,
+                         plant.hosts[*leaving].name);
+    }
   }
   // With every partner here, no wait would make it better.
   return lacks_partner ? objection_to_draining(plant, status, host) : std::nullopt;
