@@ -24,6 +24,16 @@ It changes no ownership, lease or vote: it only delays the stop that 0.7.0 makes
 
 A host that has been dead for days makes each restart of its two partners wait the full time. That is right, since such a restart leaves a controller with no standby.
 
+## What a model tester found
+
+| Find | Mend |
+|---|---|
+| On six hosts with periods of 1 and 2 s, a controller was lost in the turns. Two spare seats remained, so all three of its copies could leave together, and a host waits only 3 s for a new copy | Hosts that have copies of one controller go one at a time |
+| `vplc shutdown` exited with 0 after two of three hosts had died, with a stock device still on. It did so too for a controller whose copies had all died | It waits up to 5 s for takeovers, and exits with 1 for a controller with no primary |
+| `patch-in-turn` took a stall of 2 s for the restart, and undid the drain before the reboot | It waits for a new `host_started` event |
+
+SIGTERM to the primary of stock devices, 0.05 to 1.3 s after the third host had started, ended no run in 95 tries, nor in 49 on 0.7.0.
+
 ## What thirty repeats of the tests found
 
 | Seen once in 30 | Cause | Mend |

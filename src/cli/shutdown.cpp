@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <future>
+#include <thread>
 
 #include "cli/session.hpp"
 
@@ -11,12 +13,47 @@ using namespace std::chrono_literals;
 
 /// Longer than a host takes with devices that do not answer and a disk that hangs.
 constexpr Duration kLongestAnswer = 45s;
+/// A UPS cannot wait for long.
+constexpr Duration kLongestTakeover = 5s;
 
 std::string plant_file;
 
+bool awaits_takeover(const client::ControllerStatus& seen) {
+  return !seen.primary && seen.state == client::State::degraded;
+}
+
+client::PlantStatus status_after_takeovers(const Session& session) {
+  const Instant deadline = Instant::clock::now() + kLongestTakeover;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    client::PlantStatus status = session.client.status();
+    if (std::ranges::none_of(status.controllers, awaits_takeover) ||
+        Instant::clock::now() >= deadline) {
+      client::mark_undeployed(session.plant, status);
+      return status;
+    }
+  }
+}
+
+/// Only a primary ends a run, so no host's answer speaks for these. Returns whether there are any.
+bool tell_of_runs_with_no_primary(const plant::Plant& plant, const client::PlantStatus& status) {
+  bool any = false;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const client::ControllerStatus& seen = status.controllers[index];
+    if (seen.state != client::State::lost && !awaits_takeover(seen)) continue;
+    const plant::Controller& controller = plant.controllers[index];
+    fmt::print(stderr,
+               "vplc: {} had no primary to end its run. Unless it was shut down before, it may "
+               "need `vplc resume`{}\n",
+               controller.name,
+               controller.io.is_direct() ? ", and its devices' outputs may still be on" : "");
+    any = true;
+  }
+  return any;
+}
+
 int run() {
   const Session session(plant_file, plant::Access::operate);
-  const client::PlantStatus status = session.client.status();
+  const client::PlantStatus status = status_after_takeovers(session);
   for (std::size_t host = 0; host < status.hosts.size(); ++host) {
     if (!status.hosts[host] || !status.hosts[host]->release.starts_with("0.7.")) continue;
     throw std::runtime_error(fmt::format(
@@ -46,7 +83,7 @@ int run() {
       fmt::print("{} is shut down\n", name);
     }
   }
-  if (!is_clean) return kFailed;
+  if (tell_of_runs_with_no_primary(session.plant, status) || !is_clean) return kFailed;
   fmt::print("No host runs. The servers{} may be switched off\n",
              session.plant.fields.empty() ? "" : " and the fields");
   return kDone;

@@ -73,6 +73,15 @@ class TurnsTest(Turns):
             self.start_host(host)
         self.wait_until_whole()
 
+    def test_a_shutdown_after_two_deaths_does_not_call_the_outputs_safe(self):
+        doomed = [self.hosts[host] for host in self.hosts_of_copies("line")[:2]]
+        for process in doomed:
+            process.kill()
+        self.wait_for(lambda: len(self.ended()) == 2, "their ends")
+        done = self.run_vplc("shutdown", self.plant, statuses=(1,))
+        self.assertRegex(done.stderr, "line had no primary .* outputs may still be on")
+        self.assertNotIn("switched off", done.stdout)
+
 
 class BoundTest(Turns):
     options = ["--turn-wait", "2s"]
@@ -108,6 +117,12 @@ class ShutdownTest(PlantCase):
         self.assertIn(f"{frozen} may still be running", done.stderr)
         self.assertNotIn("switched off", done.stdout)
 
+    def test_a_controller_whose_hosts_have_all_died_is_named(self):
+        self.kill_up(self.up())
+        done = self.run_vplc("shutdown", self.plant, statuses=(1,))
+        for name in self.controllers:
+            self.assertIn(f"{name} had no primary", done.stderr)
+
 
 class PlaybookTest(PlantCase):
     """VPLC_PATCHED_HOSTS=30 tries it at a plant's size."""
@@ -129,6 +144,20 @@ class PlaybookTest(PlantCase):
         self.expect_end(self.pid_of(host))
         self.signal_host(host, signal.SIGTERM)
         self.start("host", self.plant, host)
+
+    def test_a_host_that_stalls_while_it_is_patched_has_not_restarted(self):
+        self.up()
+        host = next(iter(self.status()["hosts"]))
+        playbook = self.playbook(f"touch {self.folder}/reboot-$1", host)
+        self.wait_for((self.folder / f"reboot-{host}").exists, "the order")
+        self.signal_host(host, signal.SIGSTOP)
+        time.sleep(3)
+        self.signal_host(host, signal.SIGCONT)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            playbook.wait(3)
+        self.wait_for_hosts()
+        self.reboot(host)
+        self.assertEqual(playbook.wait(PATIENCE_SECONDS), 0)
 
     def test_it_stops_at_a_failure_and_then_patches_every_server_with_no_trip(self):
         self.up()
