@@ -569,6 +569,14 @@ The new tests of held rings ask only for a start, since that part of their fix w
 ## Answers that need evidence
 
 - The expected failure of a command's event demanded a second copy of it. It now demands that the answer says there is none. That of a lock in a takeover demands "locked" or "may be locked" at every quarter of a period, and "locked" at the end.
-- The page's tests take a headline that tells of missed periods for "all is well", since a busy machine causes those. The page showed them before too, below the headline.
 - `Report.GivesTheLongestWaitInTimeAndInPeriods` demands both waits, in the other order. The tests of resets demand "Released".
 - `Lease.AHostThatLosesFewPacketsSeldomStopsTheLine` has its bound at 5% again, and one at 1%, since [lost answers](lost-answers.md) are now found.
+
+## A second reader of the turns and of the answers
+
+| Test | Verdict |
+|---|---|
+| The page's `ALL_IS_WELL` | It was looser: a page that always told of missed periods would have passed. It is strict again. All 38 tests of the five files that use it passed once so, on 32 CPUs with a load of about 100 |
+| The two `Lag` tests, the burst after a pause, `PASSING_REFUSAL`, the firewall's paths, the drained host's copy, the slow task's pulses, and "Released" | Stricter, or as strict |
+| The event of a confirmed force, and the lock through a takeover | They ask for less than their expected failures did: a true answer, but no second copy and no sure lock. The manual promises no more |
+| `lifecycle.sh` | `vplc shutdown` has replaced its stop of all services, and it still checks the setting afterwards. It was read, and not run |

@@ -6,9 +6,7 @@ from browser import open_browser
 from selenium.webdriver.common.by import By
 from web_case import WebCase
 
-# On a busy machine, a sound plant misses periods too.
-ALL_IS_WELL = (r"^Every controller is running and protected"
-               r"(, but \d+ controllers? just missed periods)?$")
+ALL_IS_WELL = "^Every controller is running and protected$"
 
 
 class PageCase(WebCase):
