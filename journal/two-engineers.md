@@ -39,3 +39,4 @@ A pull in the first folder would then take the withdrawn program for an edit, so
 ## What it does not see
 
 An editor that saves an old buffer over a pulled file makes an edit like any other. A plant with a single revision has no news for a folder with no base.
+A clone of an outdated repository that has `.plant.toml.deployed` and no base takes all that 0.7.0 deployed before the cloning as known.

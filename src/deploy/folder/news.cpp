@@ -7,6 +7,8 @@
 namespace vplc::deploy {
 namespace {
 
+constexpr std::size_t kMostAuthors = 4;
+
 bool keeps_the_news(const Text& base, const Text& running, const Text& own) {
   return running == base || (base.content && running.content && own.content &&
                              has_changes_of(*base.content, *running.content, *own.content));
@@ -35,6 +37,10 @@ std::map<std::string, std::string> authors_of(const std::set<std::string>& paths
     if (later && (*later)[path] != base[path]) {
       list.push_back(fmt::format("revision {}, by {} at {}, or one before it", later->number,
                                  later->user, later->time));
+    }
+    if (list.size() > kMostAuthors + 1) {
+      list[kMostAuthors] = fmt::format("{} earlier revisions", list.size() - kMostAuthors);
+      list.resize(kMostAuthors + 1);
     }
     authors[path] = fmt::to_string(fmt::join(list.rbegin(), list.rend(), "; "));
   }

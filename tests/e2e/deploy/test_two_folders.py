@@ -137,6 +137,12 @@ class StoppedTest(TwoFoldersCase):
         self.assertIn("cap.st: revision 2", self.deploy(self.ben, "--overwrite"))
         self.assert_refused(self.anna, "cap.st: revision 3")
 
+    def test_of_many_changes_the_newest_are_named(self):
+        for limit in range(50, 56):
+            self.edit(self.anna / "cap.st", str(limit), str(limit + 1))
+            self.deploy(self.anna)
+        self.assert_refused(self.ben, "cap.st: 3 earlier revisions; revision 5, by", "revision 8")
+
     def test_a_change_that_came_by_git_is_no_news(self):
         text = (self.anna / "cap.st").read_text().replace("Between", "Edited")
         (self.ben / "cap.st").write_bytes(text.replace("\n", "\r\n").encode())
