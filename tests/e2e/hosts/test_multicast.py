@@ -79,8 +79,9 @@ class FirewallTest(TwoNetworks, PlantCase):
         up = self.up("--record", self.folder / "record")
         self.wait_for_shared_frames()
         self.filter("drop")
-        self.wait_for(self.alarms, "an alarm")
-        self.assertRegex(self.alarms()[0], r"does not reach line\S+/\S+ at 127\.")
+        seen = []
+        self.wait_for(lambda: seen.extend(self.alarms()) or seen, "an alarm")
+        self.assertRegex(seen[0], r"does not reach line\S+/\S+ at 127\.")
         self.wait_for_shared_frames()
         self.wait_for(lambda: not self.alarms(), "the alarms to end")
         self.assertEqual(self.metric("controller_trips_total"), 0)
