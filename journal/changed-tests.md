@@ -580,3 +580,15 @@ The new tests of held rings ask only for a start, since that part of their fix w
 | The two `Lag` tests, the burst after a pause, `PASSING_REFUSAL`, the firewall's paths, the drained host's copy, the slow task's pulses, and "Released" | Stricter, or as strict |
 | The event of a confirmed force, and the lock through a takeover | They ask for less than their expected failures did: a true answer, but no second copy and no sure lock. The manual promises no more |
 | `lifecycle.sh` | `vplc shutdown` has replaced its stop of all services, and it still checks the setting afterwards. It was read, and not run |
+
+## The corners of CODESYS
+
+A model tester who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `tests/released` compiles by the rules of 0.7 | As strict, since a stored revision has those |
+| A string's index is refused at 4, where it was at 3 | As strict. The closing zero may now be read |
+| The refusal of an open order names the key, in place of the comment | As strict. The comment is still run |
+| Seven expected failures of `KnownBugCodesys`, and that of `LIMIT` in OpenPLC | Gone with their fixes. The three that are not fixed remain |
+| `PastedTextRoundsAsItDidThere` | Gone by a decision: plain text keeps the standard's meanings. Its successor demands both results |

@@ -1,6 +1,7 @@
 // The rare values for which CODESYS was recorded to differ from the standard. A revision with the
 // rules of 0.7 keeps the results that it had.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "st/machine.hpp"
 #include "st/syntax/source.hpp"
@@ -191,6 +192,16 @@ TEST(CodesysCorners, OfSettingUp) {
       "give a constant");
 }
 
+TEST(CodesysCorners, LeaveAConstantMaskOfAllBits) {
+  const Machine machine(program_of("END_VAR VAR CONSTANT Bits : INT := 8; B : BYTE := SHL(BYTE#1, "
+                                   "Bits) - 1; D : DWORD := SHL(1, 32) - 1;",
+                                   ""),
+                        codesys());
+  EXPECT_EQ(machine.get_all("B D"), "255 4294967295");
+  expect_newly_refused(program_of("END_VAR VAR CONSTANT B : BYTE := SHL(BYTE#1, 9) - 1;", ""),
+                       "this is 511, which BYTE cannot hold");
+}
+
 TEST(CodesysCorners, OfDeclarations) {
   expect_newly_refused(program_of("END_VAR VAR CONSTANT K : SINT := 127; D : SINT := K + 1;", ""),
                        "this is 128, which SINT cannot hold");
@@ -242,6 +253,14 @@ TEST(CodesysText, HasTheBytesThatTheProjectsOptionGives) {
   EXPECT_EQ(text_by(Strings::utf8, wide), R"('a$C3$B6$F0$9F$99$82' "a$00F6$D83D$DE42")");
   EXPECT_EQ(text_by(Strings::utf8, "s := LEFT('a计', 3); w := TO_WSTRING(s);"),
             R"('a$E8$AE' "a$00E8$00AE")");
+}
+
+TEST(KnownBugCodesysText, ThatIsWrittenEqualsTheSameLiteral) {
+  Machine machine(program_of("s : STRING; same : BOOL;", "same := s = 'Tür';"),
+                  codesys(kNewestLevel, Strings::windows_1252));
+  machine.set("s", "'Tür'");
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("same"), "TRUE"), "FALSE");
 }
 
 TEST(CodesysText, NeedsThatOptionOnlyWhereItMatters) {

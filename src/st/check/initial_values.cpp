@@ -61,7 +61,11 @@ std::optional<Integer> Checker::exact_value(const syntax::Expression& source, co
 void Checker::require_exact(const Type& type, const syntax::Expression& value) {
   if (!has_codesys_corners(value.position) || !type.is_integer() || value.form != Form::binary)
     return;
-  if (const std::optional<Integer> exact = exact_value(value, type); exact && !type.holds(*exact)) {
+  const std::optional<Integer> narrow = exact_value(value, type);
+  if (!narrow || type.holds(*narrow)) return;
+  // The shift in a mask such as SHL(1, 32) - 1 keeps its bits.
+  const std::optional<Integer> exact = exact_value(value, elementary("LINT"));
+  if (exact && !type.holds(*exact)) {
     fail(
         value.position,
         "this is {0}, which {1} cannot hold, and CODESYS does not wrap a constant; give it a wider "
