@@ -65,6 +65,24 @@ TEST_F(WaitingWrites, AStopGoesFirstAndThrowsOutOnlyWhatCouldUndoIt) {
   EXPECT_FALSE(between.outcome);
 }
 
+TEST_F(WaitingWrites, AStopPressRefusesTheStartsThatWaitedAheadOfItAndNoLaterOne) {
+  const auto press = [&](std::uint32_t offset, bool stops) -> Write& {
+    Write& request = write({offset}, 0);
+    request.presses = {{.bit = 8 * offset, .value = 1, .stops = stops ? 1U : 0U}};
+    request.press_scans = 5;
+    return request;
+  };
+  press(20, false);
+  scan();
+  const Write& earlier = press(20, false);
+  press(24, true);
+  const Write& later = press(28, false);
+  scan();
+  clients_.secured(image_, {}, 2);
+  EXPECT_EQ(earlier.outcome, Outcome::overtaken);
+  EXPECT_FALSE(later.outcome);
+}
+
 TEST_F(WaitingWrites, APanelsStopNeedsNoStandby) {
   const Write& stop = write({0}, 3, PanelCommand{.stops = true});
   const Write& setpoint = write({4}, 3, PanelCommand{.sets = true});

@@ -333,6 +333,14 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
         entry.stage = Stage::queued;
         continue;
       }
+      // A start that has waited for its turn must not follow a stop that came after it.
+      for (Entry& earlier : std::span(entries_.data(), &entry)) {
+        if (earlier.stage != Stage::queued || request.repeated || !presses_only_stops(request) ||
+            presses_only_stops(*earlier.request) || is_repeat(*earlier.request, ledger))
+          continue;
+        earlier.stage = Stage::waiting;
+        earlier.refusal = Outcome::overtaken;
+      }
       has_pressed |= !request.repeated;
       entry.is_pressing = true;
     }
