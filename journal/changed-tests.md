@@ -592,3 +592,17 @@ A model tester who wrote none of these changes read them.
 | The refusal of an open order names the key, in place of the comment | As strict. The comment is still run |
 | Seven expected failures of `KnownBugCodesys`, and that of `LIMIT` in OpenPLC | Gone with their fixes. The three that are not fixed remain |
 | `PastedTextRoundsAsItDidThere` | Gone by a decision: plain text keeps the standard's meanings. Its successor demands both results |
+
+## Presses, and panels' conflicts
+
+A model tester read these changes.
+
+| Test | Verdict |
+|---|---|
+| Three of `PulseTest`, `SlowTaskTest`, and the test of a start in a later part | Gone with commands of several writes. The last one ordered a pulse and a later value, and [that order is lost](bugs/pulses-of-one-command-lose-their-order.md) |
+| The other tests of pulses, and `NeighbourTest` | As strict, or stricter. They now wait for a value that goes with the press, since no read shows one |
+| A pulse in a wait | **Weaker.** The expected failure demanded that any pulse is seen. Now only a declared stop is, and another is refused with an alarm |
+| Panels that write different values in a cycle, and two connections that take turns | **Weaker, with the promise.** They demanded no exception, and now expect one or allow a repeat |
+| A panel that connects for each write, and the two delayed setpoints | As strict, or stricter |
+| The stalled relay | It tries 5 times, where the expected failure tried 30. So it is less likely to catch a rare refusal |
+| `stop_value` with no address, and `no_room` | They follow the new rules, and are as strict |

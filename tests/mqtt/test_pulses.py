@@ -2,6 +2,7 @@
 
 import signal
 
+from known_bug import known_bug
 from pulse_case import PROGRAM, PULSE, PulseCase, flag, mark
 
 
@@ -21,6 +22,12 @@ class PulsesTest(PulseCase):
         self.send(*PULSE)
         self.settle(3)
         self.assertEqual(self.read("line", "Presses"), 3)
+
+    def test_those_of_one_command_keep_their_order(self):
+        self.send(*PULSE, flag("Step", True), flag("Step", False))
+        self.settle(3)
+        with known_bug("pulses-of-one-command-lose-their-order", "1 != 2"):
+            self.assertEqual(self.read("line", "Presses"), 2)
 
     def test_a_stop_does_not_wait_for_them(self):
         for _ in range(7):

@@ -4,6 +4,7 @@ import csv
 import struct
 
 from calls.test_order import OrderCase
+from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -98,3 +99,22 @@ class PressesTest(OrderCase):
                 source.write_text(program)
                 self.rewrite_plant(text.replace("line.Halt", f"line.{tag}"))
                 self.assertIn(cause, self.run_vplc("check", self.plant, statuses=(2,)).stderr)
+
+
+class StopBeforeADeployTest(OrderCase):
+    write_plant, press = PressesTest.write_plant, PressesTest.press
+
+    def test_the_program_sees_it_though_the_button_was_released(self):
+        self.up()
+        self.press("Start")
+        self.run_vplc("stop", self.plant, "line")
+        self.press("Halt")
+        self.run_vplc("write", self.plant, "line", "Halt", "FALSE")
+        (self.folder / "line.st").write_text(
+            PROGRAM.replace("Speed : INT;", "Speed : INT; Ran : BOOL;")
+            .replace("Total := Presses;", "Total := Presses; Ran := TRUE;"))
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
+        with known_bug("stop-press-does-not-outlast-a-deploy", "was lost"):
+            self.assertEqual(self.value("Run"), "FALSE", "the stop was lost")
