@@ -1,0 +1,29 @@
+# The decisions that still bind
+
+Each file here is one decision: the problem, every option that was tried with its numbers, and what failed. A file tells how things stood when it was written. [The manual](../docs/README.md) says how they stand today. Read these before you change the part that they name.
+
+| Part | Decision | Read |
+|---|---|---|
+| The whole | Hot standby by scans, where the controller's own I/O decides who owns it | [Prior art](prior-art.md), [ownership](ownership.md), [its model](model.md) |
+| | Two standbys, either of which clears a scan | [Three copies](three-copies.md), [the attempts to break it](three-copies-proof.md) |
+| | The protocol has no thread, socket or clock, so that it can be simulated | [The simulator](simulator.md) |
+| Timing | A scan runs ahead of its outputs, and a standby sends them | [Lead](lead.md), [who releases](who-releases.md) |
+| | One detector tests its own paths before it blames a partner | [Detector](detector.md), [suspicion](suspicion.md) |
+| | A late plant does no more work than a punctual one | [Recovery](recovery.md), [storms](storms.md) |
+| Cost | A program marks the lines that it writes, and only those are compared and sent | [One image](compiler-memory.md), [the roofline](scan-roofline.md), [the kernel's share](transport.md) |
+| Upgrades | Hosts roll one at a time, and a commit turns new behaviour on | [Levels](levels.md), [taking turns](taking-turns.md) |
+| Programs | Programs become C, which is compiled once and shipped | [The back end](compiler-back-end.md), [shipping code](shipping-code.md) |
+| | A vendor's meaning comes from a recording or a manual, and never from a guess | [Recorded results](recorded-results.md), [vendors' files](vendor-files.md) |
+| | A program changes between two scans, and each value is carried, read afresh or asked about | [Online change](online-change.md), [values after a change](values-after-a-change.md) |
+| Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md) |
+| Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
+| | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
+| Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [what has no fix](devices-without-a-fix.md) |
+| | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |
+| Clients | A call happens once, and only hosts make its id | [Calls](calls.md), [ids](ids.md), [the order of changes](order-of-changes.md) |
+| | A pulse is a property of its tag, and panels have one rule for conflicts | [Presses](presses.md), [panels](panel-conflicts.md) |
+| | The status says only what it has evidence for | [Proven status](proven-status.md) |
+| Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [the audit](audit.md) |
+| | Tests wait for conditions, and CI starves no plant | [Steady tests](steady-tests.md), [CI in phases](ci-in-phases.md), [tests that changed](changed-tests.md) |
+
+[The index of bugs](bugs/README.md) lists each bug by state and area. The `.patch` files are designs that were built and measured, and lost to another.
