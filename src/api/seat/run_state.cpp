@@ -131,11 +131,12 @@ client::Reply start_or_resume(SeatVisit& visit) {
                            fmt::join(st::senders_of(visit.program(), before.silent_feeds), ", ")));
   }
   if (before.lacks_inputs) {
-    return saying(
-        reply, fmt::format("Not running yet. It will run by itself once these couplers answer: {}",
-                           names_where(visit, ~before.valid_couplers,
-                                       before.unrun ? &CouplerMap::is_needed_to_start
-                                                    : &CouplerMap::is_vital)));
+    std::string awaited = names_where(visit, ~before.valid_couplers, &CouplerMap::is_vital);
+    // One that holds its inputs is also awaited after a deploy that reads more of them.
+    if (before.unrun || awaited.empty())
+      awaited = names_where(visit, ~before.valid_couplers, &CouplerMap::is_needed_to_start);
+    return saying(reply,
+                  "Not running yet. It will run by itself once these couplers answer: " + awaited);
   }
   if (before.halts.standby) return saying(reply, "Not running yet. It waits for a standby.");
   if (!before.halts.by_operator)

@@ -21,17 +21,19 @@ modbus = {{ address = "{}:5020", read = {{ table = "input_registers", first = 0,
 """
 
 
-def answer_slowly(link):
+def answer_slowly(link, answers):
     with link, contextlib.suppress(OSError):
         while request := link.recv(300):
             time.sleep(0.2)
-            link.sendall(request[:5] + struct.pack(">B2sBHH", 7, request[6:8], 4, 500, 500))
+            if not answers or answers.is_set():
+                link.sendall(request[:5] + struct.pack(">B2sBHH", 7, request[6:8], 4, 500, 500))
 
 
-def serve(listener):
+def serve(listener, answers=None):
     with contextlib.suppress(OSError):
         while True:
-            threading.Thread(target=answer_slowly, args=[listener.accept()[0]], daemon=True).start()
+            words = [listener.accept()[0], answers]
+            threading.Thread(target=answer_slowly, args=words, daemon=True).start()
 
 
 class SlowSensorTest(PlantCase):
@@ -51,3 +53,28 @@ class SlowSensorTest(PlantCase):
             self.deploy(WIDE)
             self.assertEqual(self.read("line", "Lows"), 0)
             self.deploy(NARROW)
+
+
+class SilentSensorTest(PlantCase):
+    """The device holds its inputs, and the program cannot tell that it is silent."""
+
+    def write_plant(self):
+        ip = own_network(self.folder) + "50"
+        device = DEVICE.format(ip).replace("status_at = 0", "hold_inputs = true")
+        self.write_small_plant(NARROW, device)
+        self.answers = threading.Event()
+        self.answers.set()
+        words = [self.listen(ip, 5020), self.answers]
+        threading.Thread(target=serve, args=words, daemon=True).start()
+
+    def test_a_start_names_the_device_whose_further_input_it_waits_for(self):
+        self.up()
+        self.run_vplc("stop", self.plant, "line")
+        self.answers.clear()
+        self.wait_for(lambda: self.status_of("line").get("silent_couplers"), "the silence")
+        (self.folder / "line.st").write_text(WIDE.replace("Status.0 AND ", ""))
+        self.run_vplc("deploy", self.plant)
+        self.assertIn("couplers answer: tank", self.run_vplc("start", self.plant, "line").stdout)
+        self.answers.set()
+        self.wait_for_state("protected")
+        self.assertEqual([self.read("line", tag) for tag in ("Level", "Lows")], [500, 0])
