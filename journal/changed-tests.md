@@ -606,3 +606,18 @@ A model tester read these changes.
 | A panel that connects for each write, and the two delayed setpoints | As strict, or stricter |
 | The stalled relay | It tries 5 times, where the expected failure tried 30. So it is less likely to catch a rare refusal |
 | `stop_value` with no address, and `no_room` | They follow the new rules, and are as strict |
+
+## Links, and values after a change
+
+A model tester read these. Each new unit test names a message or a value that the old code could not give, though none was run against that code.
+
+| Test | Verdict |
+|---|---|
+| The expected failures of a shifted array, a reordered index, a reference to a temporary and a resent link | Stricter. Each now demands the exact value, message or size |
+| That of a changed task's gap | **Weaker, with its promise.** The gap may still be longer than either interval. The test demands its exact length, and that the plan names it |
+| That of a removed instance's action | **Weaker, with its promise.** The lamp stays on after consent. A running controller must refuse |
+| That of a held ring | As strict for a ring with `initial`, which is the only kind that a deploy takes. A stored ring without it [is still a known issue](bugs/ring-passes-on-a-rehearsed-value.md) |
+| Twin enumerations, a stopped chart's action, and a link added in a stop | As strict. The first is now a unit test |
+| `AReferenceToATemporaryLeadsToNoOther`, and `AsksBeforeAnEditShiftsWhatWasStoredByNumber` | As strict. The reference must reach its own temporary, and an unedited program must need no consent |
+| `OneWithNoIndexesFillsNoArrayThatHasGrownSince` | Its check of the summary is gone with that text |
+| `test_released`, with `--by-position` | **Weaker for one controller's backup** of 0.4.0 or earlier, which no longer restores unasked. That of the whole plant again must, unless its program was edited |
