@@ -15,6 +15,7 @@ Backups up to 0.4.0 have no indexes. States and backups up to 0.6.0 do not say w
 | **A state goes unasked only into its own program** | Chosen. The ledger has that program's id and revision. Either may match, since a later release gives a few programs other ids |
 | Take a backup's date, or its list of names, as proof of its program | Neither tells `ARRAY[1..2]` from `ARRAY[0..1]` |
 | **The user states it, with `--by-position`** | Chosen for backups. A refusal comes only for the values in doubt |
+| **A whole plant's backup has its revision** | Chosen for `--all`, since a rebuild after a disaster was refused with the very same program. It misjudges only a backup that was taken while a deploy of such an edit was unfinished |
 
 An unedited program whose id has changed, in a plant with no revisions, asks needlessly once. So does a backup of 0.7.0 if an array has since got an enumeration as its index.
 

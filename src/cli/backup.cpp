@@ -220,9 +220,9 @@ std::string read_values(const std::string& path, const std::string& name) {
 
 /// The reply is done or unsaved.
 client::Reply send_values(const Session& session, std::uint32_t controller, const std::string& path,
-                          const std::string& text) {
+                          const std::string& text, bool is_in_order) {
   client::Reply reply = session.client.restore(
-      controller, by_position ? fmt::format("{}\n{}\n", text, api::kByPosition) : text, partial);
+      controller, is_in_order ? fmt::format("{}\n{}\n", text, api::kByPosition) : text, partial);
   if (reply.message.starts_with(fmt::format("{}:", api::kBackupName))) {
     reply.message.replace(0, api::kBackupName.size(), path);
   }
@@ -264,6 +264,7 @@ int restore_all() {
   for (const fs::path& path : unused)
     fmt::print("{}: left out, as the plant has no such controller\n", path.string());
   fmt::print("{}", unsaved);
+  const std::set<std::string> unedited = deploy::unedited_since(folder, session.plant);
   std::atomic<int> status = kDone;
   const std::size_t restored =
       for_each_controller(session, indexes, [&](std::uint32_t controller) -> std::string {
@@ -271,7 +272,9 @@ int restore_all() {
         // The backup of a program that retains nothing is a heading alone.
         if (text.starts_with(api::kBackupHeading) && text.find('\n') == text.size() - 1)
           return "It has no values to restore";
-        const client::Reply reply = send_values(session, controller, path_of(controller), text);
+        const client::Reply reply = send_values(
+            session, controller, path_of(controller), text,
+            by_position || unedited.contains(session.plant.controllers[controller].name));
         if (reply.unsaved) status = kNotSaved;
         return reply.message;
       });
@@ -284,7 +287,7 @@ int restore() {
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t controller = session.plant.controller_index(controller_name);
   const client::Reply reply =
-      send_values(session, controller, file, read_values(file, controller_name));
+      send_values(session, controller, file, read_values(file, controller_name), by_position);
   fmt::print("{}\n", reply.message);
   return reply.unsaved ? kNotSaved : kDone;
 }

@@ -142,8 +142,15 @@ class Release040(Release030):
     def test_a_backup_of_the_whole_plant_rebuilds_it(self) -> None:
         shutil.copytree(self.stored / "whole", self.folder, dirs_exist_ok=True)
         plant = self.up()
-        self.restore("--all", self.stored / "whole")
+        self.run_vplc("restore", self.plant, "--all", self.stored / "whole")
         self.expect(Starts="1", Edition=str(self.newest_edition))
+        self.interrupt(plant)
+
+    def test_a_backup_of_the_whole_plant_vouches_only_for_its_own_program(self) -> None:
+        plant = self.up()
+        self.deploy(9)
+        self.restore("--all", self.stored / "whole")
+        self.expect(Starts="1", Edition="9")
         self.interrupt(plant)
 
 

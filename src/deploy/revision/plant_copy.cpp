@@ -18,6 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Its backups say what each index and latch stands for.
+constexpr std::uint32_t kFirstReleaseWithLegend = 7;
+
 /// Before the first deploy, only the hosts know what runs: the files may have been edited since.
 /// Those serve for a controller whose hosts do not answer.
 plant::Plant ask_hosts(const plant::Plant& local, Revision& revision) {
@@ -86,6 +89,29 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
         kOtherPrograms);
   }
   return {std::move(plant), std::move(text)};
+}
+
+std::set<std::string> unedited_since(const fs::path& folder, const plant::Plant& plant) try {
+  const std::unique_ptr<Archive> copy = folder_archive(folder / "revisions");
+  const Revision saved = copy->get(copy->newest());
+  // A later one may have been deployed from within the copy, after its values were saved.
+  if (saved.release >= kFirstReleaseWithLegend) return {};
+  const Rollout rollout(plant, plant::Access::read_only);
+  const std::unique_ptr<Archive> archive = archive_of(plant);
+  const Revision running = rollout.running(archive->get(archive->newest()));
+  std::set<std::string> names;
+  for (const auto& [name, now] : running.controllers) {
+    const auto then = saved.controllers.find(name);
+    if (then != saved.controllers.end() && then->second.files == now.files &&
+        then->second.program_name == now.program_name)
+      names.insert(name);
+  }
+  for (const auto& [host, holdings] : rollout.holdings()) {
+    for (const std::string& name : holdings.outdated) names.erase(name);
+  }
+  return names;
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 }  // namespace vplc::deploy

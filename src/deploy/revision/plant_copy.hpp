@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "plant/plant.hpp"
@@ -20,5 +21,10 @@ struct PlantCopy {
 /// `stored` is a revision as a host keeps it, in place of the archive's newest.
 PlantCopy copy_plant(const std::filesystem::path& plant_file, const std::filesystem::path& folder,
                      const std::string& stored = {});
+
+/// If a release up to 0.6.0 deployed the revision in that copy, the controllers of `plant` that
+/// still run the program that it has for them. None if either side cannot be read.
+std::set<std::string> unedited_since(const std::filesystem::path& folder,
+                                     const plant::Plant& plant);
 
 }  // namespace vplc::deploy
