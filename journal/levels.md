@@ -50,3 +50,4 @@ One wrong guess remains: keys made by 0.8.0, a plant run from files by 0.7.0, an
 - `spec/levels` holds in 31,308 states for three seats, and each of four rules breaks it when taken out. With four seats the search passes the depth that `scripts/model-check` allows, so that is not checked.
 - The first run of the rolling test waited for `protected` while one of three hosts was dead. A controller with witnesses is rightly `degraded` then.
 - Tests of the store fill the ledger with a pattern, which made a log of "format 43". A stored state now raises the format only to a level that exists.
+- A drill of 18 controllers (20 and 100 ms) on 6 hosts and three CPUs rolled from 0.7.0 and committed in 26 s. All 11,073 scans were right, and the longest gap was 1.21 periods. That is one run.
