@@ -148,7 +148,9 @@ class Deployed(LineCase):
         self.assertEqual(self.edition(), program)
         self.roll(VPLC, "host3")
         self.commit()
-        self.deploy(4)
+        # The release's rollback has left the folder as it was, and so ahead of the plant.
+        self.run_vplc("deploy", self.plant, "--overwrite")
+        self.assertEqual(self.read("line", "Edition"), 3)
         self.assertIn("rules of 0.7", self.run_vplc("deploy", self.plant, "--rollback").stdout)
         self.assertEqual(self.edition(), program)
         self.assertIn("The plant is at level 0.8", self.upgrade())
