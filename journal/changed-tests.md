@@ -621,3 +621,13 @@ A model tester read these. Each new unit test names a message or a value that th
 | `AReferenceToATemporaryLeadsToNoOther`, and `AsksBeforeAnEditShiftsWhatWasStoredByNumber` | As strict. The reference must reach its own temporary, and an unedited program must need no consent |
 | `OneWithNoIndexesFillsNoArrayThatHasGrownSince` | Its check of the summary is gone with that text |
 | `test_released`, with `--by-position` | **Weaker for one controller's backup** of 0.4.0 or earlier, which no longer restores unasked. That of the whole plant again must, unless its program was edited |
+
+## A second reader of pulls and stopped deploys
+
+| Test | Verdict |
+|---|---|
+| The two tests of going back to files | Gone with their feature. `test_no_host_goes_back_to_files` demands that every host waits, even with `--accept-loss` |
+| The host that missed the last deploy, and the files that leave values behind | As strict, with the deploy that the manual now asks for |
+| Hosts that wait for a revision from their own machine | Replaced by a stricter test, in which they run it. `test_one_seat_that_has_it_keeps_the_old_program_off` still demands the wait |
+| The expected failure of a late etcd | It deployed as from another machine, and demanded the new revision. Its successors demand that only on the hosts' machine, and status 3 elsewhere. So it asks for less: the answer is true, but the old program can still start |
+| The expected failure of a refused file, and `forget_the_deploy` | As strict |

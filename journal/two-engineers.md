@@ -36,7 +36,19 @@ That alone would refuse one engineer who upgrades and then puts a limit back. 0.
 A rollback leaves the files as they are, and its author then mends them and deploys. So it moves that folder's base. For every other folder it is news, or they would bring the bad program back.
 A pull in the first folder would then take the withdrawn program for an edit, so the note keeps those digests too.
 
+## What a second tester found
+
+A model tester undid a change in five more ways, each with exit status 0.
+
+| Way | Rule now |
+|---|---|
+| `--keep` after a further deploy of that file | It keeps the file against the revision that was shown. Comparing `FILE.running` would miss a user who has deleted or renamed that copy |
+| A change came by git, or by an unsettled pull, and was then rolled back | Each file's base follows the later changes that it has |
+| A deploy to a bench left a base that passed for lost revisions | A base whose number the plant has for another revision counts as none |
+| A folder with no base was older than all that `--keep-revisions` had left | What differs is left to the user |
+| A stale clone of a folder of 0.7.0 | A folder that is younger than a revision has not deployed it. The revision's `origin` names no machine, and so could not tell |
+
 ## What it does not see
 
 An editor that saves an old buffer over a pulled file makes an edit like any other. A plant with a single revision has no news for a folder with no base.
-A clone of an outdated repository that has `.plant.toml.deployed` and no base takes all that 0.7.0 deployed before the cloning as known.
+On a file system that keeps no time of creation, a clone with `.plant.toml.deployed` and no base takes all that 0.7.0 deployed before the cloning as known.

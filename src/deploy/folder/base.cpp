@@ -1,6 +1,8 @@
 #include "deploy/folder/base.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -9,6 +11,7 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "base/utc.hpp"
 #include "deploy/agent/own_description.hpp"
 #include "deploy/folder/merge.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -67,11 +70,22 @@ std::optional<Base> noted_base(const Past& past) {
   return read_note(note_to_read(past.local()));
 }
 
+/// Empty if its file system does not keep that.
+std::string time_of_creation(const fs::path& folder) {
+  struct statx found {};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &found) != 0 ||
+      (found.stx_mask & STATX_BTIME) == 0)
+    return "";
+  return format_utc_seconds(std::chrono::seconds(found.stx_btime.tv_sec));
+}
+
 /// Releases up to 0.7.0 noted no base, but left the time of a folder's last deploy. A folder that
-/// has made any later revision has a note.
+/// has made any later revision has a note. In a clone, that time is only the time of cloning.
 bool is_no_news(const Revision& revision, const plant::Plant& local) {
-  return !revision.folders && !exists(note_to_read(local)) &&
-         revision.time <= time_of_last_deploy(local.file);
+  if (revision.folders || exists(note_to_read(local))) return false;
+  const std::string deployed = time_of_last_deploy(local.file);
+  const std::string created = time_of_creation(fs::absolute(local.file).parent_path());
+  return revision.time <= deployed && (created <= revision.time || deployed < created);
 }
 
 /// A file that the folder lacks does not count, since it may have only the description.
@@ -85,23 +99,68 @@ std::size_t distance(const Snapshot& from, const Snapshot& own) {
 }
 
 /// Of several that are as close, the oldest is safe: it makes news of all that the others changed.
-Base closest_to(const Snapshot& own, const Past& past) {
+/// In doubt, or if the folder may be older than all, what differs may be an edit or news.
+Base closest_to(const Snapshot& own, const Past& past, bool is_in_doubt) {
   Base base;
   std::size_t least = SIZE_MAX;
+  bool may_be_older = false;
   past.walk([&](const Revision& revision) {
     Snapshot each = past.snapshot(revision);
     const std::size_t lines = distance(each, own);
     const bool is_same = differences(each, own).empty();
+    const bool goes_on = !is_same && !is_no_news(revision, past.local());
+    may_be_older = goes_on && lines <= least;
     if (lines <= least) base = {std::move(each), {}, true};
     least = std::min(least, lines);
-    return !is_same && !is_no_news(revision, past.local());
+    return goes_on;
   });
+  if (!is_in_doubt && (!may_be_older || base.number == 1)) return base;
+  base.identity.clear();  // The news may be of any revision.
+  for (auto& [path, text] : base.files) {
+    if (own[path].exists() && own[path] != text) text = {"unknown", std::nullopt};
+  }
   return base;
+}
+
+/// A later change that has reached the folder, as by git, is no edit of its own. Otherwise it would
+/// come back after a rollback.
+void take_in_later_changes(Base& base, const Snapshot& own, const Past& past) {
+  const std::set<std::string> edited = differences(base, own);
+  std::map<std::string, std::vector<Text>> newest_first;
+  past.walk([&](const Revision& revision) {
+    if (revision.number <= base.number) return false;
+    if (revision.number == past.newest().number) return !edited.empty();
+    const Snapshot each = past.snapshot(revision);
+    for (const std::string& path : edited) {
+      std::vector<Text>& texts = newest_first[path];
+      if (texts.empty() || texts.back() != each[path]) texts.push_back(each[path]);
+    }
+    return true;
+  });
+  for (auto& [path, texts] : newest_first) {
+    for (; !texts.empty(); texts.pop_back()) {
+      if (has_changes_of(base[path], texts.back(), own[path])) base.files[path] = texts.back();
+    }
+  }
 }
 
 bool has_gone_back(const Revision& newest, const Snapshot& base) {
   if (std::ranges::count(ancestors_after(newest), base.identity) > 0) return false;
-  return newest.time <= base.time || (newest.repeats != 0 && newest.repeats < base.number);
+  if (newest.repeats != 0) return newest.repeats < base.number;
+  return newest.number < base.number && newest.time <= base.time;
+}
+
+/// With the texts, if that revision is still stored.
+std::optional<Base> with_texts(std::optional<Base> base, const Past& past) {
+  const std::optional<Revision> stored = base ? past.revision(base->number) : std::nullopt;
+  if (stored && identity_of(*stored) == base->identity) base->files = past.snapshot(*stored).files;
+  return base;
+}
+
+/// As after a deploy to a plant on the bench.
+bool is_of_another_plant(const Base& base, const Past& past) {
+  const std::optional<Revision> stored = past.revision(base.number);
+  return stored ? identity_of(*stored) != base.identity : base.number > past.newest().number;
 }
 
 void write_note(const fs::path& file, const std::optional<Base>& base) {
@@ -128,11 +187,15 @@ bool is_based_on(const plant::Plant& local, const Revision& revision) {
 }
 
 Base base_of(const Past& past, const Snapshot& own) {
-  std::optional<Base> base = noted_base(past);
-  if (!base) return closest_to(own, past);
-  base->is_lost = has_gone_back(past.newest(), *base);
-  const std::optional<Revision> stored = past.revision(base->number);
-  if (stored && identity_of(*stored) == base->identity) base->files = past.snapshot(*stored).files;
+  std::optional<Base> base = with_texts(noted_base(past), past);
+  if (base && has_gone_back(past.newest(), *base)) {
+    base->is_lost = true;
+    return std::move(*base);
+  }
+  // A pull that was left unsettled has brought the files closer to the newest than they are.
+  if (!base || is_of_another_plant(*base, past))
+    base = closest_to(own, past, base || exists(in_cache(past.local(), "shown")));
+  take_in_later_changes(*base, own, past);
   return std::move(*base);
 }
 
@@ -151,11 +214,21 @@ std::optional<Base> base_after_rollback(const Past& past, const Snapshot& runnin
 
 void note_base(const plant::Plant& local, const std::optional<Base>& base) {
   if (base || !exists(note_to_read(local))) write_note(note_to_write(local), base);
-  if (base) fs::remove(in_cache(local, "attempt"));
+  if (!base) return;
+  fs::remove(in_cache(local, "attempt"));
+  fs::remove(in_cache(local, "shown"));
 }
 
 void note_attempt(const plant::Plant& local, const Base& base) {
   write_note(in_cache(local, "attempt"), base);
+}
+
+void note_shown(const plant::Plant& local, const Snapshot& running) {
+  write_note(in_cache(local, "shown"), Base{running});
+}
+
+std::optional<Base> last_shown(const Past& past) {
+  return with_texts(read_note(in_cache(past.local(), "shown")), past);
 }
 
 }  // namespace vplc::deploy

@@ -10,7 +10,8 @@ namespace vplc::deploy {
 struct Base : Snapshot {
   /// A rollback from this folder leaves the files as they were. This has the digests of those.
   Snapshot withdrawn;
-  /// The folder has none noted, so this is the revision that its files are closest to.
+  /// The folder has none noted for this plant, so this is the revision that its files are closest
+  /// to.
   bool is_guessed = false;
   /// The revisions have gone back to before it.
   bool is_lost = false;
@@ -31,5 +32,8 @@ void note_base(const plant::Plant& local, const std::optional<Base>& base);
 /// For a command that may die, or get no answer, as it records a revision. If that revision turns
 /// up with these files, it is the base.
 void note_attempt(const plant::Plant& local, const Base& base);
+/// For a pull that leaves files to the user, who settles them against that revision and no later.
+void note_shown(const plant::Plant& local, const Snapshot& running);
+std::optional<Base> last_shown(const Past& past);
 
 }  // namespace vplc::deploy

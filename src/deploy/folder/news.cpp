@@ -2,17 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "deploy/folder/merge.hpp"
-
 namespace vplc::deploy {
 namespace {
 
 constexpr std::size_t kMostAuthors = 4;
-
-bool keeps_the_news(const Text& base, const Text& running, const Text& own) {
-  return running == base || (base.content && running.content && own.content &&
-                             has_changes_of(*base.content, *running.content, *own.content));
-}
 
 }  // namespace
 
@@ -20,21 +13,23 @@ std::map<std::string, std::string> authors_of(const std::set<std::string>& paths
                                               const Snapshot& base, const Past& past) {
   std::map<std::string, std::vector<std::string>> changes;
   std::optional<Snapshot> later;
+  std::set<std::string> open = paths;
   past.walk([&](const Revision& revision) {
     Snapshot earlier = past.snapshot(revision);
-    for (const std::string& path : paths) {
+    for (const std::string& path : open) {
       if (!later || (*later)[path] == earlier[path]) continue;
       changes[path].push_back(fmt::format("revision {}, {}by {} at {}", later->number,
                                           later->is_rollback ? "a rollback " : "", later->user,
                                           later->time));
     }
     later = std::move(earlier);
-    return !paths.empty() && later->identity != base.identity;
+    std::erase_if(open, [&](const std::string& path) { return (*later)[path] == base[path]; });
+    return !open.empty() && later->identity != base.identity;
   });
   std::map<std::string, std::string> authors;
   for (const std::string& path : paths) {
     std::vector<std::string>& list = changes[path];
-    if (later && (*later)[path] != base[path]) {
+    if (later && open.contains(path)) {
       list.push_back(fmt::format("revision {}, by {} at {}, or one before it", later->number,
                                  later->user, later->time));
     }
@@ -56,7 +51,7 @@ void require_nothing_undone(const Past& past, const Revision& wanted, bool overw
   if (undone.empty()) return;
   const Base base = base_of(past, own);
   std::erase_if(undone, [&](const std::string& path) {
-    return base.is_lost || keeps_the_news(base[path], running[path], own[path]);
+    return base.is_lost || has_changes_of(base[path], running[path], own[path]);
   });
   if (undone.empty()) return;
   std::string lines;
@@ -68,8 +63,9 @@ void require_nothing_undone(const Past& past, const Revision& wanted, bool overw
       "{}. Run `vplc pull {}`, which keeps your edits, and deploy again. To undo those changes on "
       "purpose, add --overwrite",
       lines,
-      base.is_guessed ? "has no record of a deploy or pull, and its files are closest to"
-                      : "is based on",
+      base.is_guessed
+          ? "has no record of a deploy or pull of this plant, and its files are closest to"
+          : "is based on",
       base.number, local.file.string()));
 }
 

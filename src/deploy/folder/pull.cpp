@@ -35,6 +35,16 @@ std::set<std::string> paths_of_entries(const plant::Plant& plant) {
   return paths;
 }
 
+/// A pull that was interrupted may have left empty folders, and a draft, which ends in a number.
+bool is_vacant(const fs::path& entry) {
+  if (!is_directory(entry)) return !exists(entry);
+  return std::ranges::all_of(fs::recursive_directory_iterator(entry), [](const fs::path& each) {
+    const std::string ending = each.extension();
+    return is_directory(each) ||
+           (ending.size() > 1 && ending.find_first_not_of(".0123456789") == std::string::npos);
+  });
+}
+
 /// Through a link, and with the mode that the file has.
 void put_file(const fs::path& link, std::string_view content) {
   const fs::path file = fs::weakly_canonical(fs::absolute(link));
@@ -57,7 +67,7 @@ class Folder {
       own_.files[path_in(local_, file.parent_path() / name)] = Text::of(std::move(content));
     own_.files[path_in(local_, file)] = Text::of(without_own_keys(description_));
     for (const fs::path& entry : entries_of(local_)) {
-      if (!exists(entry) || (is_directory(entry) && fs::is_empty(entry))) continue;
+      if (is_vacant(entry)) continue;
       for (const fs::path& each : st::expand_folders({entry})) {
         spelt_[path_in(local_, each)] = each;
         read(path_in(local_, each));
@@ -94,7 +104,7 @@ class Folder {
   /// The description names it, or a folder for it, and that is not there.
   [[nodiscard]] bool misses(const std::string& path) const {
     return std::ranges::any_of(entries_, [&](const std::string& entry) {
-      return lies_in(path, entry) && (!exists(file_at(entry)) || fs::is_empty(file_at(entry)));
+      return lies_in(path, entry) && is_vacant(file_at(entry));
     });
   }
 
@@ -142,13 +152,18 @@ class Pull {
     for (const auto& [path, text] : base_.files) steps_.try_emplace(path);
     for (const auto& [path, text] : base_.withdrawn.files) steps_.try_emplace(path);
     for (auto& [path, step] : steps_) step = step_for(path, folder_.read(path));
+    const std::optional<Base> shown = last_shown(past_);
     for (const std::string& name : kept) {
       // As the messages spell it, or as the shell completes it.
       auto found = steps_.find(name);
       if (found == steps_.end()) found = steps_.find(path_in(folder_.local(), name));
       if (found == steps_.end())
         throw InputError(fmt::format("--keep {}: the plant has no such file", name));
-      found->second = {};
+      auto& [path, step] = *found;
+      step = {};
+      if (!shown || (*shown)[path] == running_[path]) continue;
+      base_.files[path] = (*shown)[path];
+      step = step_for(path, folder_.read(path));
     }
   }
 
@@ -167,9 +182,10 @@ class Pull {
         fmt::print("{} {}{}\n", kWords.at(step.kind), path, by);
       }
     }
-    if (dry_run || !unsettled.empty()) return unsettled;
-    note_base(folder_.local(), Base{running_});
-    return "";
+    if (dry_run) return unsettled;
+    unsettled.empty() ? note_base(folder_.local(), Base{running_})
+                      : note_shown(folder_.local(), running_);
+    return unsettled;
   }
 
  private:
@@ -199,7 +215,8 @@ class Pull {
     // Two sound edits of an exported diagram need not make a sound one.
     const bool is_plain =
         folder_.is_description(path) || st::upper(fs::path(path).extension().string()) == ".ST";
-    if (!base || !is_plain) return left("you have edited it too");
+    if (!base || !is_plain)
+      return left(base_.is_guessed ? "you may have edited it too" : "you have edited it too");
     std::optional<std::string> both = merge(*base, *running.content, *own.content);
     return both ? Step{Step::merged, std::move(*both)}
                 : left("you have edited the same lines, or those beside them");

@@ -19,6 +19,12 @@ Text Text::of(std::string content) {
   return {std::move(digest), std::move(content)};
 }
 
+bool has_changes_of(const Text& base, const Text& theirs, const Text& ours) {
+  return theirs == base || theirs == ours ||
+         (base.content && theirs.content && ours.content &&
+          has_changes_of(*base.content, *theirs.content, *ours.content));
+}
+
 const Text& Snapshot::operator[](const std::string& path) const {
   static const Text none;
   const auto found = files.find(path);

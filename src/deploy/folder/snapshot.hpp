@@ -16,6 +16,9 @@ struct Text {
   bool operator==(const Text& other) const { return digest == other.digest; }
 };
 
+/// Whether `ours` has all that `theirs` has changed in `base`.
+bool has_changes_of(const Text& base, const Text& theirs, const Text& ours);
+
 struct Snapshot {
   /// These four are the revision's.
   std::uint64_t number = 0;

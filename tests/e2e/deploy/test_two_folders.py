@@ -169,6 +169,46 @@ class StoppedTest(TwoFoldersCase):
         self.assertFalse((self.ben / "cap.st.running").exists())
         self.deploy(self.ben)
 
+    def test_keeping_a_file_skips_no_change_that_came_while_it_was_settled(self):
+        self.edit(self.ben / "cap.st", "101", "70")
+        self.pull(self.ben, status=1)
+        self.edit(self.anna / "cap.st", "7", "3")
+        self.deploy(self.anna)
+        self.assertIn("Merged cap.st (revision 3", self.pull(self.ben, "--keep", "cap.st"))
+        self.assertEqual((self.ben / "cap.st").read_text(),
+                         PROGRAM.replace("7", "3").replace("101", "70"))
+
+    def test_a_change_that_came_by_git_does_not_outlive_its_rollback(self):
+        shutil.copy(self.anna / "cap.st", self.ben)
+        self.edit(self.ben / "cap.st", "7", "8")
+        self.deploy(self.anna, "--rollback")
+        self.assert_refused(self.ben, "cap.st: revision 3, a rollback")
+        self.pull(self.ben)
+        self.assertEqual((self.ben / "cap.st").read_text(), PROGRAM.replace("7", "8"))
+
+    def test_a_deploy_to_a_bench_hides_no_news_and_no_edit(self):
+        self.edit(self.ben / "tank/main.st", "7", "8")
+        self.edit(self.ben / "plant.toml", "../revisions", "bench")
+        self.deploy(self.ben)
+        self.edit(self.ben / "plant.toml", "bench", "../revisions")
+        self.assert_refused(self.ben, "cap.st: revision 2")
+        self.pull(self.ben, "--keep", "tank/main.st")
+        self.assertIn("50", (self.ben / "cap.st").read_text())
+        self.assertIn("8", (self.ben / "tank/main.st").read_text())
+
+    def test_a_folder_with_no_base_may_be_older_than_all_revisions(self):
+        (self.ben / ".plant.toml.base").unlink()
+        self.edit(self.anna / "tank/main.st", "7", "8")
+        self.deploy(self.anna, "--keep-revisions", "2")
+        self.assertIn("cap.st.running", self.pull(self.ben, status=1))
+        self.assert_refused(self.ben, "cap.st: revision 2")
+
+    def test_a_pull_goes_on_after_one_that_left_only_a_draft(self):
+        shutil.rmtree(self.ben / "tank")
+        self.put(self.ben / "tank/main.st.4711", "PROG")
+        self.pull(self.ben)
+        self.assert_up_to_date(self.ben)
+
     def test_the_description_is_merged_and_keeps_its_own_folders(self):
         self.put(self.anna / "new/belt.st", PROGRAM)
         with open(self.plant, "a") as text:
@@ -291,5 +331,9 @@ class StoppedTest(TwoFoldersCase):
         deployed = shutil.copy(self.anna / ".plant.toml.deployed", self.ben)
         os.utime(deployed, (time.time() - 3600,) * 2)
         self.assert_refused(self.ben, "cap.st: revision 2")
+        later = time.time() + 1.1
+        self.wait_for(lambda: time.time() > later, "the next second")
+        self.copy(self.ben, self.folder / "clone", ".plant.toml.deployed")
+        self.assert_refused(self.folder / "clone", "cap.st: revision 2")
         self.edit(self.anna / "cap.st", "50", "101")
         self.deploy(self.anna)
