@@ -631,3 +631,16 @@ A model tester read these. Each new unit test names a message or a value that th
 | Hosts that wait for a revision from their own machine | Replaced by a stricter test, in which they run it. `test_one_seat_that_has_it_keeps_the_old_program_off` still demands the wait |
 | The expected failure of a late etcd | It deployed as from another machine, and demanded the new revision. Its successors demand that only on the hosts' machine, and status 3 elsewhere. So it asks for less: the answer is true, but the old program can still start |
 | The expected failure of a refused file, and `forget_the_deploy` | As strict |
+
+## The upgrade with no stop
+
+A model tester read these changes. The test of upgrades with a stop is gone, and with it every run of the programs of 0.5.0 and 0.6.0. Their stored data is still tested.
+
+| Test | Verdict |
+|---|---|
+| A stopped plant, a stop and a drain, a rollback, a host that was left out, and going back | As strict for 0.7.0, in `upgrade_cases.py` |
+| A plant that is stopped or killed while a client writes | **Weaker.** Those cases now write before the stop. Only the rolling test writes throughout, and it never cuts all hosts |
+| A fault that outlasts the upgrade | It had no successor, and now has one |
+| `ChangedPrograms` and `TwinCatProgram` | Gone with their feature: a stored revision now keeps its meanings |
+| The unknown log format, and messages that are cut short | As strict. Format 5 now exists, and a message without its last byte is one of 0.7.0, which a new test demands |
+| `lifecycle.sh` | Stricter. It restarts hosts in turn, and demands one run throughout |

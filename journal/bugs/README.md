@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 75
+## Open: 76
 
 ### Access
 
@@ -72,6 +72,7 @@
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)
 - [A resume needs `--force` though nothing was lost](needless-forced-resumes.md)
+- [After the commit, a host of 0.7.0 refuses a resume and blames the others](old-host-refuses-a-resume.md)
 - [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
 
 ### Status and history

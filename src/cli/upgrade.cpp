@@ -47,12 +47,21 @@ void print_unswitched(const deploy::UpgradeProgress& progress) {
   }
 }
 
-std::string next_step(const deploy::UpgradeProgress& progress, bool is_committed, Level rules) {
-  if (!progress.old_hosts.empty()) {
-    return fmt::format("while `vplc status` shows all protected, drain {}, install " VPLC_VERSION
-                       " there, restart it and undo the drain",
-                       progress.old_hosts.front());
-  }
+/// A drain is refused on fewer than three hosts. After the commit the host has no copy, and
+/// controllers may wait for it to be protected.
+std::string step_for(const std::string& host, std::size_t hosts, bool is_committed) {
+  std::string install = fmt::format("install " VPLC_VERSION " on {} and restart it", host);
+  if (is_committed) return install;
+  if (hosts == 1) return "at a standstill, since outputs go safe meanwhile, " + install;
+  if (hosts == 2) return "while `vplc status` shows all protected, " + install;
+  return fmt::format("while `vplc status` shows all protected, drain {}, install " VPLC_VERSION
+                     " there, restart it and undo the drain",
+                     host);
+}
+
+std::string next_step(const deploy::UpgradeProgress& progress, std::size_t hosts, bool is_committed,
+                      Level rules) {
+  if (!progress.old_hosts.empty()) return step_for(progress.old_hosts.front(), hosts, is_committed);
   if (!progress.silent_hosts.empty()) return "start " + progress.silent_hosts.front();
   if (!is_committed) {
     return fmt::format("`vplc upgrade {} --commit`. After that there is no way back", plant_file);
@@ -82,8 +91,8 @@ int show() {
                           : ". Each host can still go back to its earlier release");
   for (const std::string& line : progress.obstacles()) fmt::print("In the way: {}.\n", line);
   if (is_committed) print_unswitched(progress);
-  fmt::print("Next step: {}.\n",
-             next_step(progress, is_committed, is_deployed ? plant.rules : level));
+  fmt::print("Next step: {}.\n", next_step(progress, plant.hosts.size(), is_committed,
+                                           is_deployed ? plant.rules : level));
   survey.require_no_doubt();
   return kDone;
 }

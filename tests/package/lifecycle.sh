@@ -34,6 +34,7 @@ vplc init /tmp/first
 cp -r /tmp/first/. /var/lib/vplc
 chown -R vplc: /var/lib/vplc
 ask check
+for host in "${hosts[@]}"; do ask format "$host"; done
 systemctl enable --now vplc-field@field vplc-host@{a,b,c}
 await protected
 ask write tank Setpoint 1234
@@ -48,9 +49,10 @@ done
 keeps_setting
 ask upgrade --commit
 
-# Hosts that are told at once take turns.
+# Hosts that are told at once take turns, so the first run goes on.
 systemctl restart vplc-host@{a,b,c}
 await protected
+(($(journalctl --unit 'vplc-*' | grep --count event=run_began) == 1))
 ask shutdown
 sleep 3 # Longer than RestartSec.
 [[ $(systemctl is-active vplc-host@{a,b,c} | sort -u) == inactive ]]
@@ -79,6 +81,7 @@ printf '%s\n' '[modbus_server]' '[[expose]]' 'tag = "tank.Setpoint"' 'register =
 systemctl start vplc-field@field vplc-host@{a,b,c}
 await protected
 keeps_setting
+ask deploy
 await serves_setting
 
 dpkg --purge vplc

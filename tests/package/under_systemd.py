@@ -1,7 +1,9 @@
-"""The packaged services have the rights and folders that each of their parts needs."""
+"""The packaged services have the rights and folders that they need, and upgrade with no stop."""
 
 import json
+import os
 import re
+import shutil
 import subprocess
 import unittest
 
@@ -55,7 +57,46 @@ print(urllib.request.urlopen(request, timeout=30, context=tls).read().decode())
 """
 
 
-class UnderSystemd(Containers):
+class Installed(Containers):
+    def install(self):
+        for step in ("1. Install", "2. Write the plant", "3. Set up each machine",
+                     "4. Run it, and change it"):
+            self.follow(step)
+
+    def start_mock(self, script, *words):
+        """Gives a function for the last number that it has been sent. `sent` has them all."""
+        _, events = self.start_device_program(*self.cabinet.enter, "/usr/bin/python3", "-u",
+                                              ROOT / "tests/e2e" / script, DEVICE_IP, *words)
+        self.sent[script] = lambda: [each["count"] for each in events() if "count" in each]
+        return lambda: [0, *self.sent[script]()][-1]
+
+    def add_devices_and_a_field(self):
+        self.sent = {}
+        self.adapter = self.start_mock("enip_adapter.py")
+        self.behind = self.start_mock("modbus_device.py", "503", "0")
+        self.servers["a"].sh(f"echo '{MORE}' >> {PLANT}; echo '{ECHO}' > /var/lib/vplc/echo.st")
+        self.run_vplc("deploy", PLANT)
+        self.controllers = ["conveyor", "adapter", "behind"]
+        self.servers["a"].sh("tar -C /var/lib/vplc --exclude=./data --exclude=./cache "
+                             "-cf /media/usb/plant.tar .")
+        self.add_server("d").sh("apt install /media/usb/vplc_*.deb;"
+                                "tar -C /var/lib/vplc -xf /media/usb/plant.tar;"
+                                f"vplc setup {PLANT} field")
+        self.wait_for(lambda: self.adapter() == self.behind() == 7, "both devices")
+
+    def assert_nothing_is_denied(self):
+        self.wait_until_whole()
+        self.wait_for(lambda: not any(each["alarms"] for each in self.status()["hosts"].values()),
+                      "all alarms to end")
+        for server in self.servers.values():
+            denials = re.findall(DENIAL, server.journal())
+            # A machine that may not raise these limits cannot let its containers do so.
+            if server.sh("ulimit -l unlimited -r 70", (0, 1)).returncode:
+                denials = [each for each in denials if not re.search("memlock|rtprio", each)]
+            self.assertEqual(denials, [])
+
+
+class UnderSystemd(Installed):
     def key(self, name):
         return self.servers["a"].sh(f"cat /var/lib/vplc/keys/{name}").stdout.strip()
 
@@ -69,25 +110,6 @@ class UnderSystemd(Containers):
         self.wait_for(lambda: found.append(self.at_desk("/usr/bin/python3", "-c", GET, *words))
                       or found[-1].returncode == 0, path)
         return found[-1].stdout
-
-    def start_mock(self, script, *words):
-        """Gives a function for the last number that it has been sent."""
-        _, events = self.start_device_program(*self.cabinet.enter, "/usr/bin/python3", "-u",
-                                              ROOT / "tests/e2e" / script, DEVICE_IP, *words)
-        return lambda: [0, *(each["count"] for each in events() if "count" in each)][-1]
-
-    def add_devices_and_a_field(self):
-        self.adapter = self.start_mock("enip_adapter.py")
-        self.behind = self.start_mock("modbus_device.py", "503", "0")
-        self.servers["a"].sh(f"echo '{MORE}' >> {PLANT}; echo '{ECHO}' > /var/lib/vplc/echo.st")
-        self.run_vplc("deploy", PLANT)
-        self.controllers = ["conveyor", "adapter", "behind"]
-        self.servers["a"].sh("tar -C /var/lib/vplc --exclude=./data --exclude=./cache "
-                             "-cf /media/usb/plant.tar .")
-        self.add_server("d").sh("apt install /media/usb/vplc_*.deb;"
-                                "tar -C /var/lib/vplc -xf /media/usb/plant.tar;"
-                                f"vplc setup {PLANT} field")
-        self.wait_for(lambda: self.adapter() == self.behind() == 7, "both devices")
 
     def write_by_opc_ua(self):
         d = self.servers["d"]
@@ -112,21 +134,8 @@ class UnderSystemd(Containers):
             self.assertIn("Barrier", json.dumps(page["items"]))
         self.assertIn("conveyor", self.servers["a"].sh("ls /var/lib/vplc/data/a/captures").stdout)
 
-    def assert_nothing_is_denied(self):
-        self.wait_until_whole()
-        self.wait_for(lambda: not any(each["alarms"] for each in self.status()["hosts"].values()),
-                      "all alarms to end")
-        for server in self.servers.values():
-            denials = re.findall(DENIAL, server.journal())
-            # A machine that may not raise these limits cannot let its containers do so.
-            if server.sh("ulimit -l unlimited -r 70", (0, 1)).returncode:
-                denials = [each for each in denials if not re.search("memlock|rtprio", each)]
-            self.assertEqual(denials, [])
-
     def test_from_the_install_to_a_power_cut(self):
-        for step in ("1. Install", "2. Write the plant", "3. Set up each machine",
-                     "4. Run it, and change it"):
-            self.follow(step)
+        self.install()
         self.servers["c"].die()
         self.wait_for_motor()
         self.add_server("c")
@@ -162,6 +171,56 @@ class UnderSystemd(Containers):
         self.run_vplc("deploy", PLANT)
         self.wait_for(lambda: (self.adapter(), self.behind()) == (10, 101), "the new program")
         self.servers["d"].sh("systemctl is-active vplc-opcua")
+        self.assert_nothing_is_denied()
+
+
+class Upgrade(Installed):
+    """It begins with the package that $EARLIER names. The field on `d` keeps that."""
+
+    def fill_stick(self):
+        (self.folder / "usb/new").mkdir()
+        shutil.copy(os.environ["PACKAGES"].split(":")[0], self.folder / "usb/new")
+        shutil.copy(os.environ["EARLIER"], self.folder / "usb")
+
+    def write_to_both(self):
+        self.wanted += 1
+        for controller in ("adapter", "behind"):
+            self.run_vplc("write", PLANT, controller, "Wanted", self.wanted)
+        self.wait_for(lambda: self.adapter() == self.behind() == self.wanted, "both devices")
+
+    def roll(self, package, names):
+        """As docs/upgrading.md has it, with each command given on the server itself."""
+        for name in names:
+            server = self.servers[name]
+            drain = f"runuser -u vplc -- vplc drain {PLANT} {name}"
+            server.sh(drain)
+            self.write_to_both()
+            server.sh(f"apt install --allow-downgrades {package}")
+            server.sh(f"systemctl restart vplc-host@{name}")
+            server.sh(f"{drain} --undo")
+            self.wait_until_whole()
+            self.write_to_both()
+
+    def test_forward_back_forward_and_the_commit(self):
+        self.install()
+        self.add_devices_and_a_field()
+        self.wait_until_whole()
+        self.wanted = 7
+        self.roll("/media/usb/new/vplc_*.deb", "ab")
+        said = self.run_vplc("upgrade", PLANT, "--commit", statuses=(1,))
+        self.assertIn("c runs an earlier release", said.stdout + said.stderr)
+        self.roll("/media/usb/vplc_*.deb", "ba")
+        self.roll("/media/usb/new/vplc_*.deb", "abc")
+        self.assertIn("no way back", self.run_vplc("upgrade", PLANT, "--commit").stdout)
+        self.write_to_both()
+        self.run_vplc("deploy", PLANT)
+        self.assertNotIn("level 0.7", self.run_vplc("upgrade", PLANT).stdout)
+        self.write_to_both()
+
+        # `Run` is not retained, so a controller that had started again would have lost it.
+        self.assertEqual(self.run_vplc("read", PLANT, "conveyor Run").stdout, "TRUE\n")
+        for device, sent in self.sent.items():
+            self.assertEqual(sent(), sorted(sent()), device)
         self.assert_nothing_is_denied()
 
 

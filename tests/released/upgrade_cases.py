@@ -132,6 +132,36 @@ class FromFiles(LineCase):
         self.run_vplc("drain", self.plant, "host1", "--undo")
         self.expect(starts=2)
 
+    def test_a_fault_outlasts_the_roll_and_the_commit(self):
+        line = self.folder / "line.st"
+        line.write_text(line.read_text().replace("Flow();", "Flow(); Shown := 100 / Passing;"))
+        with with_release():
+            self.run_vplc("deploy", self.plant)
+            self.write({"Passing": "0"})
+        self.wait_for_state("faulted")
+        fault = self.status_of("line")["fault"]
+        for host in HOSTS:
+            self.run_vplc("drain", self.plant, host)
+            self.end(host)
+            self.launch(VPLC, host)
+            self.run_vplc("drain", self.plant, host, "--undo")
+            self.wait_for(self.has_all_standbys, "all standbys")
+        self.commit()
+        self.assertEqual(self.status_of("line")["fault"], fault)
+        self.run_vplc("resume", self.plant, "line")
+        self.expect(starts=2)
+
+
+class TwoHosts(TwoReleases):
+    size = ["--hosts", "2", "--controllers", "100ms=1", "--standbys", "1"]
+
+    def test_the_next_step_is_no_drain_since_that_is_refused(self):
+        self.hosts = {}
+        for host in self.names_of("host"):
+            self.launch(RELEASED, host)
+        self.wait_for_hosts()
+        self.assertRegex(self.upgrade(), r"Next step: .* protected, install \S+ on \S+ and restart")
+
 
 class Deployed(LineCase):
     def setUp(self):
@@ -190,7 +220,7 @@ class Deployed(LineCase):
         self.launch(RELEASED, "host3")
         for host, alarm in (("host3", "of a later release"), ("host1", "takes no copy")):
             self.wait_for(lambda: alarm in str(self.status()["hosts"][host]), "the alarm")
-        self.assertIn("host3 runs an earlier release", self.upgrade())
+        self.assertRegex(self.upgrade(), "host3 runs an earlier release.*\nNext step: install")
         cycle = self.status_of("line")["cycle"]
         self.wait_for(lambda: self.status_of("line")["cycle"] > cycle + 30, "time to take a copy")
         self.assertEqual(len(self.status_of("line")["standbys"]), 1)
