@@ -1,5 +1,7 @@
 // A request is made anew, on another connection, only once its answer is known to have left.
+#include <linux/sockios.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include "bench.hpp"
 #include "device/sockets.hpp"
@@ -54,12 +56,28 @@ class LostAnswer : public OwnNetwork {
   void answer(bool refuses = false) {
     frame_[5] = refuses ? 3 : 6;
     if (refuses) frame_[7] |= 0x80;
-    send(peer_.get(), frame_.data(), kHeaderBytes + frame_[5], MSG_NOSIGNAL);
+    send_part(0, kHeaderBytes + frame_[5]);
   }
+  /// Some devices send the header by itself.
+  void answer_and_lose_all_but_the_header() {
+    frame_[5] = 6;
+    send_part(0, kHeaderBytes + 1);
+    bench.run_until([&] { return is_all_acknowledged(); });
+    lose_answers();
+    send_part(kHeaderBytes + 1, kHeaderBytes + frame_[5]);
+  }
+  void hang_up() const { shutdown(peer_.get(), SHUT_WR); }
 
   Bench bench;
 
  private:
+  void send_part(std::size_t from, std::size_t to) const {
+    send(peer_.get(), &frame_[from], to - from, MSG_NOSIGNAL);
+  }
+  [[nodiscard]] bool is_all_acknowledged() const {
+    int left = 0;
+    return ioctl(peer_.get(), SIOCOUTQ, &left) == 0 && left == 0;
+  }
   static bool is_ready(const os::Descriptor& socket) {
     pollfd watched{socket.get(), POLLIN};
     return poll(&watched, 1, 0) > 0;
@@ -68,6 +86,17 @@ class LostAnswer : public OwnNetwork {
   os::Descriptor listener_, peer_;
   Bytes frame_ = Bytes(64);
 };
+
+TEST(AnswerSize, FollowsFromTheRequest) {
+  const auto size_for = [](std::uint8_t function, std::uint8_t count) {
+    return answer_size(Bytes{0, 1, 0, 0, 0, 6, 1, function, 0, 0, 0, count});
+  };
+  EXPECT_EQ(size_for(1, 8), 10);
+  EXPECT_EQ(size_for(2, 9), 11);
+  EXPECT_EQ(size_for(3, 1), 11);
+  EXPECT_EQ(size_for(4, 125), 259);
+  EXPECT_EQ(size_for(6, 200), 12);
+}
 
 TEST_F(LostAnswer, IsAskedForAnewAndIsNoFailure) {
   const Unit& unit = drive();
@@ -84,6 +113,13 @@ TEST_F(LostAnswer, IsFoundThoughMuchElseIsLostToo) {
   const Unit& unit = drive();
   lose_answers(kLosesThreeAcknowledgementsToo);
   answer();
+  bench.run_until([&] { return has_new_connection() || unit.failures > 0; });
+  EXPECT_EQ(unit.failures, 0);
+}
+
+TEST_F(LostAnswer, IsFoundIfOnlyItsEndIsLost) {
+  const Unit& unit = drive();
+  answer_and_lose_all_but_the_header();
   bench.run_until([&] { return has_new_connection() || unit.failures > 0; });
   EXPECT_EQ(unit.failures, 0);
 }
@@ -106,6 +142,16 @@ TEST_F(LostAnswer, IsWaitedForIfItIsARefusal) {
   ASSERT_TRUE(shell("nft delete table ip loss"));
   bench.exchange(unit);
   EXPECT_EQ(unit.failures, 1);
+}
+
+/// The end of a connection takes a number, as a byte does.
+TEST_F(LostAnswer, IsWaitedForIfItIsARefusalAndTheDeviceHangsUp) {
+  drive();
+  lose_answers();
+  answer(true);
+  hang_up();
+  bench.run_for(kAllSearches);
+  EXPECT_FALSE(has_new_connection());
 }
 
 TEST_F(LostAnswer, IsWaitedForBehindAFieldWhoseDeviceMayDropItsOutputsWithItsConnection) {

@@ -21,8 +21,6 @@ constexpr Duration kLatestRelief = std::chrono::milliseconds(500);
 /// The waits before its looks for a lost answer, in times of User::reconnect_after. With the
 /// default `watchdog`, those are quarters of a period. Each look prompts what the next one finds.
 constexpr std::array kSearches{3, 1, 2, 2, 4, 4};
-/// Any other answer is longer.
-constexpr std::size_t kExceptionBytes = kHeaderBytes + 3;
 
 std::string text_of(int error) {
   return std::system_category().message(error);
@@ -157,8 +155,8 @@ void Line::User::search(const device::Waits& waits) try {
   ++searches_;
   searched_at_ = waits.woke_at();
   const std::size_t missing = device::seek_lost_bytes(line_->connection_->descriptor());
-  // A refusal must be heard, since it locks a device that stays safe.
-  if (missing <= kExceptionBytes || missing > MODBUS_TCP_MAX_ADU_LENGTH) return;
+  // Anything else may be a refusal, which must be heard, since it locks a device that stays safe.
+  if (missing == 0 || line_->received_.size() + missing != answer_size(frame_)) return;
   line_->has_lost_answer_ = true;
   line_->close("its answer was lost");
 } catch (const std::system_error& error) {

@@ -103,6 +103,14 @@ std::optional<std::size_t> frame_size(ByteView stream) {
   return size <= stream.size() ? size : 0;
 }
 
+std::size_t answer_size(ByteView frame) {
+  const ByteView data = frame.subspan(kHeaderBytes + 1);
+  if (data[0] > MODBUS_FC_READ_INPUT_REGISTERS) return kHeaderBytes + 1 + kEchoBytes;
+  const std::size_t count = word_at(data, 3);
+  const bool reads_bits = data[0] <= MODBUS_FC_READ_DISCRETE_INPUTS;
+  return kHeaderBytes + 3 + (reads_bits ? (count + 7) / 8 : 2 * count);
+}
+
 bool is_exception(ByteView answer) {
   return answer.size() == 2 && (answer[0] & kExceptionFlag) != 0;
 }

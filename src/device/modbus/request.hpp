@@ -17,6 +17,8 @@ void put_word(Bytes& bytes, std::uint16_t word);
 inline constexpr std::size_t kHeaderBytes = 6;
 /// Of the first frame, or 0 until that is whole. Nothing if it is not Modbus TCP.
 std::optional<std::size_t> frame_size(ByteView stream);
+/// Of the frame with which a device says that it has carried out the request in that one.
+std::size_t answer_size(ByteView frame);
 
 bool is_exception(ByteView answer);
 /// Whether it is one of the two exceptions with which a gateway says that it cannot reach the
