@@ -644,3 +644,13 @@ A model tester read these changes. The test of upgrades with a stop is gone, and
 | `ChangedPrograms` and `TwinCatProgram` | Gone with their feature: a stored revision now keeps its meanings |
 | The unknown log format, and messages that are cut short | As strict. Format 5 now exists, and a message without its last byte is one of 0.7.0, which a new test demands |
 | `lifecycle.sh` | Stricter. It restarts hosts in turn, and demands one run throughout |
+
+## Stock devices, by a second reader
+
+| Change | Verdict of a model tester |
+|---|---|
+| `test_stop_in_a_wait` repeats the stop until it answers "Stopped" | It demands safe outputs at that answer, with no excuse. It would not notice a first stop that fails |
+| `test_busy_at_removal` loses its expected failure | Stricter, since it also demands the exit status |
+| Two plants in `direct_devices_test` gain an `own_watchdog` | As strict. The new warning has a test of its own |
+| The expected failure of a standby with no inputs became `NoInputs` | Stricter. It closes both other hosts' ports, since a sound third now steps in |
+| `Lease.AHostThatLosesFewPacketsSeldomStopsTheLine` | Stricter, but it passes because the simulator's driver was changed to imitate the fix. Only `lost_answer_test` tries the real one |

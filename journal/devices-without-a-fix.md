@@ -37,3 +37,21 @@ A standby that read all the time would close the gap for devices whose watchdog 
 In one history the field dies with a motor on, and the hosts go down too. In the other the motor is then moved and started, and the field is cut off. Its disk, its network and the device's answers are the same, and only the first needs `safe`.
 With `own_watchdog` known, the field could wait that out instead of writing. But that was [tried and undone](bugs/outdated-field-drops-outputs.md): the motor stays on for the whole time, and safe values other than the device's own are never sent. So it errs towards safe.
 A pair of hosts whose couplers were wrongly declared off sees only a cut, which it must ride through. Both arguments hold.
+
+## A second reader's verdicts
+
+A model tester looked for a fix in each case, by reading. It built none.
+
+| Case | Verdict |
+|---|---|
+| No watchdog | It holds for the cable. For two deaths it is a choice and no proof, as the entry admits: a count in the device tells the histories apart |
+| A request that is held up | It holds for a death. **It does not cover a primary that lives,** which knows that a write is unanswered. That one could put off a handover that it begins itself, until the answer comes or the device trips |
+| A paused machine | It holds for Modbus. An adapter drops the older number, so the manual's "stock devices" is wider than need be |
+| A refusal | It holds |
+| A pulse during a death | **It is no proof.** A standby that reads too sees the pulse, so the histories differ. The fix is untried, and fails only for devices whose watchdog any request feeds, or with unicast inputs |
+| A field that has missed a move | It holds where outputs cannot be read back, or stand still. Outputs that change between two reads show a living writer before any `safe`, so looking first would spare some of the rest |
+
+The second case showed on real processes. The devices' cable lost 3% of its packets, and each mock held 3% of its writes for up to 90 ms, at a period of 40 ms. No host had a fault, but the controller moved 8 to 36 times a minute.
+An old output followed a newer one 6 times in three minutes, and twice in two with 0.7.0. Each was across a move, and none came from [asking anew](lost-answers.md). The manual now also assumes that a device keeps the order across its connections.
+
+In the manual's table, the row on an adapter's outputs has no argument here, and [two untried fixes](evidence-from-devices.md#an-adapters-outputs). The row on rebooted couplers was not tried. Those on disks and resumes belong to other entries.

@@ -30,6 +30,7 @@ With `originator = "host"` nothing is tested, since every takeover trips the ada
 | An alarm after a timeout, and no service after a connection that ended just when a starved one would | Chosen. The program runs blind for 10 s once, under an alarm |
 
 The first connection of a run has no alarm, since every start would have one.
+A model tester pulled a cable for 1 s, 9 s after a connection had opened. That passed for starving, and the line stood for 13 s where 0.7.0 took 0.7 s. So an adapter now counts as starved only if it takes its next connection within half a second.
 
 ## The age of an adapter's inputs
 

@@ -19,6 +19,9 @@ constexpr Duration kReopenAfter = 200ms;
 constexpr Duration kPatienceForFirstInputs = 2s;
 /// An adapter waits at least so long for a connection's first packet.
 constexpr Duration kFirstTimeout = 10s;
+/// One that only lacks outputs takes a new connection at once. One that has been off or unplugged
+/// takes longer than this.
+constexpr Duration kQuickestReturn = 500ms;
 constexpr int kReadingsToReturn = 3;
 /// One may be lost.
 constexpr int kSafePackets = 2;
@@ -99,6 +102,7 @@ void Driver::work(device::Waits& waits, Instant now) {
       const bool has_starved =
           link_->starves_from <= silent_since_ && silent_since_ < link_->proven_at;
       doubt_ = std::max(doubt_, has_starved ? Doubt::starved : Doubt::timed_out);
+      timed_out_at_ = now;
     }
     throw std::runtime_error(link_->knows_input_number
                                  ? "its inputs have stopped"
@@ -170,6 +174,7 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
   link_->starves_from = now + first_timeout() * 3 / 4;
   reading_.is_reopened = true;
+  if (now - kQuickestReturn > timed_out_at_) doubt_ = std::min(doubt_, Doubt::timed_out);
 }
 
 Duration Driver::first_timeout() const {
@@ -239,7 +244,11 @@ void Driver::take(const Inputs& inputs, Instant now) {
 }
 
 void Driver::tell_of_service() {
-  if (link_->is_late) return listener_.on_state("absent: its inputs wait in a queue on their way");
+  if (link_->is_late) {
+    return listener_.on_state(
+        "absent: its inputs wait in a queue on their way, or its timer is slow and it answers no "
+        "new TCP connection");
+  }
   if (doubt_ == Doubt::none) return listener_.on_state("in service");
   const std::string proof = format_duration(first_timeout() * 5 / 4);
   listener_.on_state(

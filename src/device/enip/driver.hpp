@@ -128,6 +128,7 @@ class Driver final : public device::Driver {
   /// hold.
   bool may_hold_ = false;
   Doubt doubt_ = Doubt::none;
+  Instant timed_out_at_ = kNever;
   bool is_hurried_ = false;
   bool is_leaving_ = false;
   /// Between readings, it has what was last sent.

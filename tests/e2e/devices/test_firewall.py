@@ -1,6 +1,7 @@
 """A firewall drops the packets of EtherNet/IP adapters, while their TCP connections work."""
 
 import subprocess
+import time
 
 from adapter_line import AdapterLine
 from stock_line import HOSTS, disorder_in
@@ -63,3 +64,16 @@ class NoOutputs(Firewall):
             self.nft(host, "delete table ip wall")
         self.wait_for(lambda: self.count("valves"), "outputs again")
         self.assertLessEqual(connections(), before + 1)
+
+    def test_one_that_is_unplugged_just_when_it_would_starve_is_not_kept_out(self):
+        def pass_time(until):
+            self.wait_for(lambda: time.monotonic() > until, "the time")
+
+        opened = [event for event in self.valves_events() if event["event"] == "opened"][-1]
+        pass_time(opened["time"] + 8)
+        with self.unplugged("cabinet", "io"):
+            self.wait_for(lambda: "valves" in self.status_of("line").get("silent_couplers", []),
+                          "the trip")
+            pass_time(time.monotonic() + 1)
+        self.wait_until_whole()
+        self.assertNotIn("seems to get no outputs", self.last_words(1_000_000))
