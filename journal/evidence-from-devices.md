@@ -34,6 +34,8 @@ A model tester pulled a cable for 1 s, 9 s after a connection had opened. That p
 
 ## The age of an adapter's inputs
 
+**This was built and then reverted,** since it [stopped a sound adapter](bugs/slow-adapter-with-no-tcp-trips.md). `unfinished/late-adapter-inputs.patch` has the code and its tests.
+
 A queue that grew let the program run on inputs that were 3.2 s old, under a `watchdog` of 0.3 s. Their numbers show that they have fallen behind, but those of an adapter whose timer is slow do too.
 The answer to a TCP handshake waits in the same queue, or in one of lower priority. So a quick answer, even a refusal, clears the lag, and otherwise the inputs are dated by it. In the same experiment the oldest were then 0.6 s old.
 

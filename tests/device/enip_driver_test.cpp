@@ -159,31 +159,6 @@ TEST_F(EnipDriver, DatesTheSecondOfTwoInputsByTheLastOutputs) {
   EXPECT_EQ(reading.began, sent);
 }
 
-/// Its TCP port refuses each handshake at once, which shows that there is no queue.
-TEST_F(EnipDriver, TakesTheInputsOfAnAdapterWhoseTimerIsSlowForFresh) {
-  for (int count = 0; count < 200; ++count) {
-    now += 2 * kRpi;
-    exchange(Writing::outputs);
-    ASSERT_GE(reading.began, now - 4 * kRpi);
-  }
-  EXPECT_TRUE(reading.steady);
-}
-
-TEST(EnipLag, AgesInputsThatFallBehindAndEndsAsTheyCatchUp) {
-  Lag lag(100ms, {});
-  Instant now{1h};
-  lag.note(kRpi, now);
-  for (int count = 0; count < 29; ++count) lag.note(kRpi, now += 2 * kRpi);
-  EXPECT_EQ(lag.excess(), 90ms);
-  EXPECT_FALSE(lag.is_too_long());
-  lag.note(kRpi, now += 2 * kRpi);
-  EXPECT_TRUE(lag.is_too_long());
-  for (int count = 0; count < 10; ++count) lag.note(kRpi, now);
-  EXPECT_EQ(lag.excess(), 0ms);
-  lag.note(50 * kRpi, now += 50 * kRpi);
-  EXPECT_EQ(lag.excess(), 0ms) << "lost packets are no queue";
-}
-
 TEST_F(EnipDriver, NeverRepeatsANumberHoweverQuicklyTakeoversFollow) {
   Random random(1);
   std::uint32_t last = 0;

@@ -73,7 +73,6 @@ void Driver::await(device::Waits& waits) const {
   if (station_) station_->await(waits);
   if (link_) waits.add(link_->socket.get(), POLLIN);
   if (lease_ == Instant::min() || has_left()) return;
-  if (link_) link_->lag.await(waits);
   if (session_) return session_->await(waits);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
@@ -108,7 +107,6 @@ void Driver::work(device::Waits& waits, Instant now) {
                                  ? "its inputs have stopped"
                                  : "it takes the connection, but no inputs come to UDP port 2222");
   }
-  link_->lag.step(filters_, adapter_, waits, now);
   if (now >= link_->announce_at) {
     // An announcement can be lost, and so can an adapter. Each wait is twice the last.
     station_->announce(now, now - terms_.rpi / 2);
@@ -131,7 +129,6 @@ void Driver::begin(device::Waits& waits, Instant now) {
   if (inherited_.own_ip == 0) {
     station_->announce(now, now - kReopenAfter / 2);
     station_->remind();
-    session_began_ = now;
     // One that only reads must not end the connection of the coupler that it is to replace.
     session_.emplace(filters_, adapter_, station_->ip(), terms_,
                      writes() ? Session::Goal::replace : Session::Goal::open, now);
@@ -140,7 +137,7 @@ void Driver::begin(device::Waits& waits, Instant now) {
   if (inherited_.own_ip != station_->ip())
     throw std::runtime_error(
         "its connection is another host's, since its 'originator' is \"host\"");
-  link_up(inherited_, watchdog_, Duration(), now);
+  link_up(inherited_, watchdog_, now);
   inherited_ = {};
   link_->knows_input_number = link_->has_run = link_->has_had_inputs = true;
   link_->clear_from = kNever;
@@ -170,7 +167,7 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
   }
   link_up({station_->ip(), output_id, input_id, static_cast<std::uint32_t>(input_interval / 1us),
            static_cast<std::uint32_t>(output_interval / 1us), port},
-          std::max(watchdog_, kPatienceForFirstInputs), now - session_began_, now);
+          std::max(watchdog_, kPatienceForFirstInputs), now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
   link_->starves_from = now + first_timeout() * 3 / 4;
   reading_.is_reopened = true;
@@ -185,8 +182,8 @@ Duration Driver::granted_timeout() const {
   return terms_.timeout() / terms_.rpi * link_->output_interval_us * 1us;
 }
 
-void Driver::link_up(const Legacy& legacy, Duration patience, Duration took, Instant now) {
-  link_ = Link{legacy, station_->open(), now, now + patience, now, now, Lag(watchdog_, took)};
+void Driver::link_up(const Legacy& legacy, Duration patience, Instant now) {
+  link_ = Link{legacy, station_->open(), now, now + patience, now, now};
   link_->proven_at = now + first_timeout() * 5 / 4;
   reading_.written = Writing::nothing;
   silent_since_ = now + legacy.input_interval_us * 1us;
@@ -214,9 +211,6 @@ void Driver::receive(Instant now) {
 
 void Driver::take(const Inputs& inputs, Instant now) {
   const Duration interval = link_->input_interval_us * 1us;
-  // No sound connection outlasts so many lost packets.
-  constexpr std::uint32_t kMostSkipped = 1U << 20U;
-  link_->lag.note(interval * std::min(inputs.number - link_->input_number, kMostSkipped), now);
   link_->input_number = inputs.number;
   link_->knows_input_number = true;
   silent_since_ = now + interval;
@@ -231,12 +225,9 @@ void Driver::take(const Inputs& inputs, Instant now) {
     link_->may_hold = 0;
     is_news = std::exchange(doubt_, Doubt::none) != Doubt::none || is_news;
   }
-  is_news = std::exchange(link_->is_late, link_->lag.is_too_long()) != link_->lag.is_too_long() ||
-            is_news;
-  reading_.steady =
-      link_->readings == kReadingsToReturn && doubt_ != Doubt::starved && !link_->is_late;
-  reading_.began = std::min({link_->emptied_at, now - link_->lag.excess(),
-                             reading_.written == Writing::nothing ? kNever : sent_at_});
+  reading_.steady = link_->readings == kReadingsToReturn && doubt_ != Doubt::starved;
+  reading_.began =
+      std::min(link_->emptied_at, reading_.written == Writing::nothing ? kNever : sent_at_);
   reading_.is_unconfirmed = link_->may_be_on();
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
   listener_.on_reading(reading_);
@@ -244,11 +235,6 @@ void Driver::take(const Inputs& inputs, Instant now) {
 }
 
 void Driver::tell_of_service() {
-  if (link_->is_late) {
-    return listener_.on_state(
-        "absent: its inputs wait in a queue on their way, or its timer is slow and it answers no "
-        "new TCP connection");
-  }
   if (doubt_ == Doubt::none) return listener_.on_state("in service");
   const std::string proof = format_duration(first_timeout() * 5 / 4);
   listener_.on_state(

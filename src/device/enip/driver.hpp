@@ -2,7 +2,6 @@
 
 #include "base/io_map.hpp"
 #include "device/driver.hpp"
-#include "device/enip/lag.hpp"
 #include "device/enip/session.hpp"
 #include "device/enip/station.hpp"
 
@@ -57,8 +56,6 @@ class Driver final : public device::Driver {
     Instant announce_at;
     /// The next packet's turn. New values may take it early.
     Instant send_at;
-    Lag lag;
-    bool is_late = false;
     bool knows_input_number = false;
     /// It may have had outputs, which an idle packet would drop.
     bool has_run = false;
@@ -95,8 +92,7 @@ class Driver final : public device::Driver {
   void work(device::Waits& waits, Instant now);
   void begin(device::Waits& waits, Instant now);
   void follow_session(device::Waits& waits, Instant now);
-  /// It `took` so long to open.
-  void link_up(const Legacy& legacy, Duration patience, Duration took, Instant now);
+  void link_up(const Legacy& legacy, Duration patience, Instant now);
   void receive(Instant now);
   void take(const Inputs& inputs, Instant now);
   void tell_of_service();
@@ -120,7 +116,6 @@ class Driver final : public device::Driver {
   /// It has at most one of these two.
   std::optional<Session> session_;
   std::optional<Link> link_;
-  Instant session_began_;
   Instant paused_until_ = Instant::min();
   /// Until then it tries to open a connection every RPI.
   Instant eager_until_ = Instant::min();
