@@ -42,3 +42,5 @@ SIGTERM to the primary of stock devices, 0.05 to 1.3 s after the third host had 
 | A host that had shut down "did not answer in time" | It exited between its handler's return and the sending of the answer | It waits until the answer has left |
 
 Thirty more repeats then passed. `patch-in-turn` took 30 hosts with 60 controllers at 100 ms through a restart each in 52 s, with no trip, in one run.
+
+On starved CPUs with the sanitizers, two hosts "did not answer in time" once more. By reading, a caller that finds its host gone in a probe gave up without looking at an answer that had come meanwhile. A shutdown now outlasts one failed probe. No test forces that order.
