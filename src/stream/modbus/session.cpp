@@ -11,6 +11,7 @@
 #include "base/handle.hpp"
 #include "net/tcp_peer.hpp"
 #include "stream/background.hpp"
+#include "stream/modbus/answers.hpp"
 #include "stream/modbus/panel_write.hpp"
 
 namespace vplc::stream {
@@ -21,7 +22,7 @@ using namespace std::chrono_literals;
 /// Transaction, protocol, length and unit.
 constexpr std::size_t kHeaderBytes = 7;
 constexpr int kLookEveryMs = 100;
-constexpr int kQuietMs = 10;
+constexpr int kQuietMs = Answers::kQuiet / 1ms;
 constexpr Duration kRestOfRequest = 2s;
 constexpr timeval kSendTimeout{.tv_sec = 2};
 /// After such a pause, a panel may be coming back from another host.
@@ -144,6 +145,7 @@ void ModbusSession::serve() {
   modbus_set_socket(context.get(), socket_.get());
   setsockopt(socket_.get(), SOL_SOCKET, SO_SNDTIMEO, &kSendTimeout, sizeof kSendTimeout);
   std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH> room{};
+  Answers answers;
   for (bool first = true; await_request(); first = false) {
     Request request{.came_after = arrivals_.next_came_after()};
     if (!receive(ByteSpan(room).first(kHeaderBytes), os::now() + kRestOfRequest)) return;
@@ -153,6 +155,7 @@ void ModbusSession::serve() {
     if (!receive(frame.subspan(kHeaderBytes), os::now() + kRestOfRequest)) return;
     if (first || os::now() - used_at_.load() > kPause) since_ = os::now();
     origin_.arrived = os::now();
+    origin_.heard = std::max(origin_.heard, answers.heard_before(request.came_after));
     int code = request.parse(frame.subspan(kHeaderBytes));
     if (code == 0 && (request.writes || !origin_.retired)) code = perform(request);
     used_at_ = os::now();
@@ -163,6 +166,7 @@ void ModbusSession::serve() {
     const int sent = code == 0 ? request.confirm(context.get(), frame)
                                : modbus_reply_exception(context.get(), frame.data(), code);
     if (sent < 0) return;
+    answers.note(used_at_);
     // Requests that were held up together come together.
     if (poll(&next, 1, kQuietMs) == 0) origin_.heard = used_at_;
   }

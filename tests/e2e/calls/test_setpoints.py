@@ -10,6 +10,9 @@ def setpoint(value):
     return struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 1, value)
 
 
+POLL = struct.pack(">HHHBBHH", 1, 0, 6, 1, 3, 1, 1)
+
+
 class SetpointsTest(OrderCase):
     def setUp(self):
         super().setUp()
@@ -42,6 +45,28 @@ class SetpointsTest(OrderCase):
         time.sleep(0.1)
         self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
         self.assertFalse(self.is_made(held, setpoint(1)), "the held one came last")
+
+    def test_panels_that_poll_with_no_pause_write_different_values_with_no_exception(self):
+        panels = [self.panel("host1", "101"), self.panel("host2", "102")]
+
+        def is_made_after_polls(panel, value):
+            until = time.monotonic() + 0.2
+            while time.monotonic() < until:
+                panel.sendall(POLL)
+                panel.recv(100)
+            return self.is_made(panel, setpoint(value))
+
+        self.wait_for(lambda: all([is_made_after_polls(panels[n % 2], n % 2) for n in range(6)]),
+                      "three cycles with no refusal")
+
+    def test_polls_that_were_held_up_with_a_setpoint_do_not_excuse_it(self):
+        held = self.panel("host1", "101")
+        self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
+        held.sendall(POLL * 40 + setpoint(1))
+        with held.makefile("rb") as answers:
+            for _ in range(41):
+                answer = answers.read(struct.unpack(">4xH", answers.read(6))[0])
+        self.assertEqual(answer[1], 0x86, "the held one came last")
 
     def test_a_refused_setpoint_can_be_repeated_on_its_connection(self):
         held = self.panel("host1", "101")

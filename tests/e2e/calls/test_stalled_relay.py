@@ -27,4 +27,4 @@ class StalledRelayTest(OrderCase):
             return panel.recv(100) == b""
 
         self.up()
-        self.assertFalse(any(is_dropped() for _ in range(5)), "it seemed older than the stop")
+        self.assertFalse(any(is_dropped() for _ in range(30)), "it seemed older than the stop")

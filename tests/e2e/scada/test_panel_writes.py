@@ -248,6 +248,20 @@ class PanelWritesTest(PanelCase):
         self.wait_for(all_are_made, "six writes")
         self.assertEqual(self.read("line", "Recipe[2]"), 5)
 
+    def test_connections_to_one_host_take_turns_with_no_exception_if_each_polls(self):
+        def is_made_after_a_poll(link, value):
+            link.sendall(struct.pack(">HHHBBHH", 1, 0, 6, 1, 3, 1, 1))
+            link.recv(100)
+            time.sleep(0.03)
+            return self.is_made(link, value)
+
+        def all_are_made():
+            links = [self.link(), self.link()] * 3
+            return all(is_made_after_a_poll(link, value) for value, link in enumerate(links))
+
+        self.wait_for(all_are_made, "six writes with no exception")
+        self.assertEqual(self.read("line", "Recipe[2]"), 5)
+
     def test_a_panel_whose_host_has_died_stops_on_an_idle_connection(self):
         spare = self.link()
         self.command(STOP_BUTTON, 0)
