@@ -599,12 +599,13 @@ A model tester read these changes.
 
 | Test | Verdict |
 |---|---|
-| Three of `PulseTest`, `SlowTaskTest`, and the test of a start in a later part | Gone with commands of several writes. The last one ordered a pulse and a later value, and [that order is lost](bugs/pulses-of-one-command-lose-their-order.md) |
+| Three of `PulseTest`, `SlowTaskTest`, and the test of a start in a later part | Gone with commands of several writes. The last one ordered a pulse and a later value. [That order is back](bugs/pulses-of-one-command-lose-their-order.md), and so is the test's command |
 | The other tests of pulses, and `NeighbourTest` | As strict, or stricter. They now wait for a value that goes with the press, since no read shows one |
-| A pulse in a wait | **Weaker.** The expected failure demanded that any pulse is seen. Now only a declared stop is, and another is refused with an alarm |
-| Panels that write different values in a cycle, and two connections that take turns | **Weaker, with the promise.** They demanded no exception, and now expect one or allow a repeat |
+| A pulse in a wait | **Weaker.** The expected failure demanded that any pulse is seen. Now only a declared stop is, and another is refused with an alarm. It stays so, since to keep any pulse would let a jog come late |
+| Panels that write different values in a cycle, and two connections that take turns | **Weaker, with the promise.** They demanded no exception, and now expect one or allow a repeat. Two more tests demand no exception again, of panels that poll. Without polls, such a write cannot be told from a delayed one |
 | A panel that connects for each write, and the two delayed setpoints | As strict, or stricter |
-| The stalled relay | It tries 5 times, where the expected failure tried 30. So it is less likely to catch a rare refusal |
+| The stalled relay | It tried 5 times, where the expected failure tried 30. It tries 30 again |
+| A stop press in a halt, in three tests | They demand `unknown`, where they demanded `done`. The expected failure demanded that the stop outlasts a deploy. Its successor demands only that it is not confirmed, and that the next is seen |
 | `stop_value` with no address, and `no_room` | They follow the new rules, and are as strict |
 
 ## Links, and values after a change

@@ -24,6 +24,11 @@ There is no queue. A press that finds another waits outside the scan with all of
 - Three promises conflict: every press is seen, commands keep their order, and a later stop is prompt. They can all be kept only by knowing what a stop is, so `stop_value` now serves MQTT too. An undeclared stop waits behind presses, for 7 s and one more press at most.
 - Only a BOOL can be pressed. A number would need its own bytes, and a rule for a program that changes half of it. So a command word that is sent as 2 and 0 gets only the 0, with an alarm.
 
+## What a model tester corrected
+
+- A whole command was one write at first, so a start and a stop in it came together. The node now cuts a command after each pulse.
+- A press that was cut short was refused, though a task could have seen it. A stop that waited for the program was confirmed, though a deploy could lose it. Both are now `unknown`. The flag `unseen` keeps a caller from repeating them, since a repeat knows only that the write was made.
+
 ## Mixed releases
 
 The command travels as the first part of a pulse did in 0.7.0, with its last values marked. A new primary takes that for a press, whichever release the node has. An old primary writes the first values, so until the commit a new node follows with the last. That one function can go in the next release. A successor of 0.7.0 ignores a press in progress, which ends it. The count of scans that is kept with it stops a later primary from taking it up again.

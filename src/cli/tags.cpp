@@ -102,7 +102,7 @@ int write() {
     fmt::print(stderr, "vplc: {} With --id {}, it counts once\n", reply.message, reply.id);
     return kNotSaved;
   }
-  if (reply.result == client::Result::unknown && !reply.forgotten) {
+  if (reply.result == client::Result::unknown && !reply.forgotten && !reply.unseen) {
     reply.message += fmt::format(". Repeat the write with --id {}, and it counts once", reply.id);
   }
   warn_of_single_copy(require_done(reply), controller_name);

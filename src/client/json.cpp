@@ -278,6 +278,7 @@ Json describe(const Reply& reply) {
   if (reply.ask) json["ask"] = *reply.ask;
   if (reply.settled) json["settled"] = true;
   if (reply.forgotten) json["forgotten"] = true;
+  if (reply.unseen) json["unseen"] = true;
   if (reply.unsaved) json["unsaved"] = true;
   if (reply.lacks_receipt) json["lacks_receipt"] = true;
   if (reply.overtaken) json["overtaken"] = true;
@@ -302,6 +303,7 @@ Reply read_reply(const Json& json) {
   take_if_present(json, "copies", reply.copies);
   take_if_present(json, "settled", reply.settled);
   take_if_present(json, "forgotten", reply.forgotten);
+  take_if_present(json, "unseen", reply.unseen);
   take_if_present(json, "unsaved", reply.unsaved);
   take_if_present(json, "lacks_receipt", reply.lacks_receipt);
   take_if_present(json, "overtaken", reply.overtaken);

@@ -55,6 +55,8 @@ struct Reply {
   bool forgotten = false;
   /// With `unknown`: the stop or write is in effect, but only one disk has it.
   bool unsaved = false;
+  /// With `unknown`: the write was made, but some task may not see its press. No repeat tells more.
+  bool unseen = false;
   /// With `refused`: a stop may have been given after this start. No attempt with its id is made.
   bool overtaken = false;
   /// Of a restart that is `done`: the controller was not lost, so nothing was changed.

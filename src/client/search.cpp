@@ -156,8 +156,8 @@ std::optional<Reply> Search::take(const Answer& answer) {
   // These locks are left after every attempt so far.
   if (call_.verb == Verb::reset && of_attempt && !reply.values.empty()) return reply;
   // A refusal says that nothing was changed, which it cannot know of another attempt.
-  if (reply.done() || reply.unsaved || reply.overtaken || (reply.forgotten && !is_attempting()) ||
-      (is_refusal(reply.result) && is_clean())) {
+  if (reply.done() || reply.unsaved || reply.unseen || reply.overtaken ||
+      (reply.forgotten && !is_attempting()) || (is_refusal(reply.result) && is_clean())) {
     return reply;
   }
   remember(std::move(reply), answer.body || answer.untrusted);

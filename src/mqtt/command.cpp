@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/number.hpp"
 
@@ -11,12 +12,16 @@ namespace {
 constexpr std::string_view kTrue = "TRUE";
 constexpr std::string_view kFalse = "FALSE";
 
+bool is_bool(const std::string& value) {
+  return value == kTrue || value == kFalse;
+}
+
 /// The values of one tag, none of which equals the one before it.
 struct Series {
   const plant::Exposed* tag = nullptr;
   std::vector<std::string> values;
 
-  [[nodiscard]] bool is_flag() const { return values.back() == kTrue || values.back() == kFalse; }
+  [[nodiscard]] bool is_flag() const { return is_bool(values.back()); }
   /// The value that it presses the tag to.
   [[nodiscard]] std::optional<std::string> press() const {
     if (tag->momentary) {
@@ -61,7 +66,35 @@ std::vector<Series> series_in(std::span<const Metric> metrics) {
   return all;
 }
 
-}  // namespace
+/// A pulse has both its values in the part in which it begins.
+std::vector<std::vector<Metric>> parts_of(std::span<const Metric> metrics) {
+  struct Flag {
+    std::string rest;
+    bool is_pressed = false;
+    std::optional<std::size_t> rests_in;
+  };
+  std::map<const plant::Exposed*, Flag> flags;
+  for (const auto& [tag, value] : metrics) flags[tag].rest = tag->momentary ? kFalse : value;
+  std::vector<std::vector<Metric>> parts(1);
+  bool has_pulse_ended = false;
+  for (const Metric& metric : metrics) {
+    Flag& flag = flags[metric.tag];
+    const bool presses = is_bool(metric.value) && metric.value != flag.rest;
+    if (std::exchange(flag.is_pressed, presses)) {
+      has_pulse_ended |= !presses;
+      continue;
+    }
+    if (std::exchange(has_pulse_ended, false) || (presses && flag.rests_in == parts.size()))
+      parts.emplace_back();
+    parts.back().push_back(metric);
+    if (presses) {
+      parts.back().push_back({metric.tag, flag.rest});
+    } else {
+      flag.rests_in = parts.size();
+    }
+  }
+  return parts;
+}
 
 Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> metrics) {
   const std::vector<Series> all = series_in(metrics);
@@ -74,10 +107,31 @@ Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> met
     each.add_to(errand.remainder, false);
     errand.presses |= may_press && each.has_other_press();
     errand.stops &= each.is_stop(each.press().value_or(each.values.back()));
-    if (each.values.size() > (each.is_flag() ? 2 : 1)) errand.cut_short = each.tag;
+    if (each.values.size() > 1 && !each.is_flag()) errand.cut_short = each.tag;
   }
-  errand.write.needs_no_standby = errand.stops;
   return errand;
+}
+
+}  // namespace
+
+std::vector<Errand> errands_for(const stream::ExposedWrite& blank,
+                                std::span<const Metric> metrics) {
+  std::vector<Errand> errands;
+  for (const std::vector<Metric>& part : parts_of(metrics))
+    errands.push_back(errand_for(blank, part));
+  const bool stops = std::ranges::all_of(errands, &Errand::stops);
+  Errand& first = errands.front();
+  for (Errand& each : errands) {
+    each.stops = stops;
+    each.follows = &each != &first;
+    // A start must not be made without the stop that follows it.
+    each.write.needs_no_standby = each.remainder.needs_no_standby = stops || each.follows;
+    for (const client::Assignment& value : each.write.assignments) {
+      if (each.follows && !is_bool(value.value)) first.write.later_values.push_back(value);
+    }
+  }
+  first.remainder.later_values = first.write.later_values;
+  return errands;
 }
 
 }  // namespace vplc::mqtt

@@ -1,5 +1,6 @@
-// What the metrics of one DCMD come to. A command is one write, in which each tag gets its last
-// value. A BOOL that it names with both values is pressed as well: see st/presses.hpp.
+// What the metrics of one DCMD come to. A BOOL that it names with both values is pressed: see
+// st/presses.hpp. What follows the end of such a pulse begins another write. Each write is whole,
+// leaves no pulse on, and gives each of its tags the last value that it has for it.
 #pragma once
 
 #include <span>
@@ -20,13 +21,15 @@ struct Errand {
   stream::ExposedWrite remainder;
   /// It presses a button that stops nothing.
   bool presses = false;
-  /// It has only stop values.
+  /// Its whole command has only stop values.
   bool stops = false;
+  /// It is not the first of its command.
+  bool follows = false;
   /// A tag of which some values are not made, or null.
   const plant::Exposed* cut_short = nullptr;
 };
 
-/// `blank` has no assignments.
-Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> metrics);
+/// In their order. `blank` has no assignments.
+std::vector<Errand> errands_for(const stream::ExposedWrite& blank, std::span<const Metric> metrics);
 
 }  // namespace vplc::mqtt

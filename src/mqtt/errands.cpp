@@ -14,27 +14,30 @@
 
 namespace vplc::mqtt {
 
-void Errands::add(Errand errand, Instant taken_at) {
+void Errands::add(std::vector<Errand> command, Instant taken_at) {
+  const bool stops = command.front().stops;
   const std::scoped_lock lock(mutex_);
   if (is_closed_) throw InputError("this host is stopping");
   std::erase_if(queues_, [](const auto& each) { return !each.second.is_served; });
-  if (values_waiting() >= (errand.stops ? 2 : 1) * kMaxWaiting) {
+  if (values_waiting() >= (stops ? 2 : 1) * kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
-  Queue& queue = queues_[errand.write.controller];
+  Queue& queue = queues_[command.front().write.controller];
   try {
     if (!queue.is_served) queue.worker = std::jthread([this, &queue] { work(queue); });
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("this host can start no thread for it: {}", error.what()));
   }
   queue.is_served = true;
-  for (auto each = queue.waiting.begin(); errand.stops && each != queue.waiting.end(); ++each) {
-    if (!std::exchange(each->errand.presses, false)) continue;
-    failures_.push_back({std::exchange(each->errand.write, each->errand.remainder),
-                         "a stop came while its press was waiting"});
-  }
-  queue.waiting.push_back({std::move(errand), taken_at});
+  for (auto each = queue.waiting.begin(); stops && each != queue.waiting.end(); ++each)
+    drop_presses(each->errand, "a stop came while its press was waiting");
+  for (Errand& errand : command) queue.waiting.push_back({std::move(errand), taken_at});
   changed_.notify_all();
+}
+
+void Errands::drop_presses(Errand& errand, std::string cause) {
+  if (std::exchange(errand.presses, false))
+    failures_.push_back({std::exchange(errand.write, errand.remainder), std::move(cause)});
 }
 
 std::size_t Errands::values_waiting() const {
@@ -100,21 +103,50 @@ void Errands::work(Queue& queue) {
     queue.waiting.pop_front();
     if (os::now() > latest) {
       failures_.push_back({next.errand.write, "it has waited too long"});
+      go_on(queue, next.errand, Made::nothing);
       continue;
     }
     const std::uint64_t before = cancellations_;
     lock.unlock();
-    perform(next.errand, next.taken_at + kMaxAge, before);
+    const Made made = perform(next.errand, next.taken_at + kMaxAge, before);
     lock.lock();
+    go_on(queue, next.errand, made);
   }
   queue.is_served = false;
   changed_.notify_all();
 }
 
-void Errands::perform(const Errand& errand, Instant begin_by, std::uint64_t before) {
+/// The first write decides. After one that was made, any other may be its stop, so each is tried.
+void Errands::go_on(Queue& queue, const Errand& last, Made made) {
+  const auto begins = [](const Waiting& each) { return !each.errand.follows; };
+  const auto end = std::ranges::find_if(queue.waiting, begins);
+  if (end == queue.waiting.begin()) return;
+  if (!last.follows && made == Made::nothing) {
+    queue.waiting.erase(queue.waiting.begin(), end);
+    return;
+  }
+  if (!last.follows && made == Made::remainder) {
+    for (auto each = queue.waiting.begin(); each != end; ++each)
+      drop_presses(each->errand, "its command's first press was refused");
+  }
+  // A command that has begun does not age, but its presses must not make a later one too old.
+  const auto held_up = std::ranges::find_if(
+      queue.waiting, [&](const Waiting& each) { return begins(each) && !each.errand.presses; });
+  Waiting& next = queue.waiting.front();
+  next.taken_at =
+      next.errand.presses && held_up != queue.waiting.end() ? held_up->taken_at : os::now();
+}
+
+Errands::Made Errands::perform(const Errand& errand, Instant begin_by, std::uint64_t before) {
+  using enum client::Result;
+  const auto may_be_made = [](client::Result result) {
+    return result == done || result == unknown;
+  };
   const client::Result result = make(errand.write, begin_by, before).result;
-  if (errand.presses && (result == client::Result::refused || result == client::Result::bad_input))
-    make(errand.remainder, begin_by, before);
+  if (may_be_made(result)) return Made::all;
+  if (!errand.presses || (result != refused && result != bad_input)) return Made::nothing;
+  return may_be_made(make(errand.remainder, begin_by, before).result) ? Made::remainder
+                                                                      : Made::nothing;
 }
 
 client::Reply Errands::make(const stream::ExposedWrite& write, Instant begin_by,
@@ -164,6 +196,7 @@ client::Reply Errands::make_and_end_pulses(const stream::ExposedWrite& write,
   std::this_thread::sleep_for(reply.seen_within);
   stream::ExposedWrite ends = write;
   ends.assignments = std::exchange(ends.pulse_ends, {});
+  ends.later_values.clear();
   ends.needs_no_standby = true;
   const auto still_awake = [&] { return std::max(while_awake(), lease()); };
   std::this_thread::sleep_for(attempt(

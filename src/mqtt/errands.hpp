@@ -27,7 +27,7 @@ class Errands {
   ~Errands() { cancel(); }
 
   /// A stop takes the place of the presses that wait. Throws InputError if there is no room for it.
-  void add(Errand errand, Instant taken_at);
+  void add(std::vector<Errand> command, Instant taken_at);
   /// No command is begun after this time. Call it often, so that those that grow too old are
   /// refused.
   void allow_until(Instant time);
@@ -48,10 +48,16 @@ class Errands {
     std::jthread worker;
   };
 
+  /// How much of an errand has been written, or may have been.
+  enum class Made : std::uint8_t { nothing, remainder, all };
+
   void work(Queue& queue);
+  /// Settles what becomes of the rest of the command that `last` belongs to.
+  void go_on(Queue& queue, const Errand& last, Made made);
+  void drop_presses(Errand& errand, std::string cause);
   static Instant begin_by(const Queue& queue);
   /// `before` is the count of cancellations when its turn came. Call these without the lock.
-  void perform(const Errand& errand, Instant begin_by, std::uint64_t before);
+  Made perform(const Errand& errand, Instant begin_by, std::uint64_t before);
   client::Reply make(const stream::ExposedWrite& write, Instant begin_by, std::uint64_t before);
   client::Reply attempt(const stream::ExposedWrite& write, const client::Caller::Wanted& wanted,
                         const client::Caller::Lease& lease);

@@ -169,13 +169,15 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
       name.tag = command.name;
       metrics.push_back(metric_for(name, command));
     }
-    Errand errand = errand_for({description_, stream::kViaMqtt, "mqtt", device}, metrics);
-    if (errand.cut_short != nullptr) {
+    std::vector<Errand> errands =
+        errands_for({description_, stream::kViaMqtt, "mqtt", device}, metrics);
+    for (const Errand& errand : errands) {
+      if (errand.cut_short == nullptr) continue;
       refused_(errand.cut_short->name.full(),
-               "a command is one write, so not all of its values are made. The tag gets the last. "
+               "it has several values in one write, so not all are made. The tag gets the last. "
                "Send the others as commands of their own");
     }
-    errands_.add(std::move(errand), os::now());
+    errands_.add(std::move(errands), os::now());
     // A press changes no value, and SCADA may show what it has sent until it hears another.
     for (const Metric& metric : metrics) {
       if (metric.tag->momentary) repeat(metric.tag->name);

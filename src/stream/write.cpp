@@ -17,7 +17,7 @@
 namespace vplc::stream {
 namespace {
 
-/// Goes before the name of each tag of ExposedWrite::pulse_ends.
+/// Goes before the name of each tag of ExposedWrite::pulse_ends and later_values.
 constexpr char kLater = '?';
 
 std::u16string units_of(const std::string& text) {
@@ -194,6 +194,7 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
   call.needs_no_standby = write.needs_no_standby;
   std::vector<client::Assignment> all = write.assignments;
   for (const auto& [tag, value] : write.pulse_ends) all.push_back({kLater + tag, value});
+  for (const auto& [tag, value] : write.later_values) all.push_back({kLater + tag, value});
   assign(call, all);
   return client::Caller(plant, plant::Access::operate)
       .call(std::move(call), client::kRelayTimeout, wanted, lease);

@@ -25,6 +25,8 @@ struct ExposedWrite {
   std::optional<replica::PanelCommand> panel;
   /// The value that a BOOL of `assignments` is to keep. The other is then only a press.
   std::vector<client::Assignment> pulse_ends;
+  /// Numbers and texts that are to be written next. Nothing is written if one of them is bad.
+  std::vector<client::Assignment> later_values;
   /// See replica::Request::needs_no_standby.
   bool needs_no_standby = false;
 };

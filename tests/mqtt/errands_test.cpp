@@ -17,8 +17,14 @@ const plant::Exposed kJog{.name = {"line", "Jog"}, .momentary = true, .stop_valu
 const plant::Exposed kHalt{.name = {"line", "Halt"}, .momentary = true, .stop_value = 1};
 
 /// Its plant exposes nothing, so each write is refused with the name of its first tag.
+std::vector<Errand> command(const std::vector<Metric>& metrics) {
+  return errands_for({.description = {.plant = std::make_shared<plant::Plant>()}}, metrics);
+}
+
 Errand errand(const std::vector<Metric>& metrics) {
-  return errand_for({.description = {.plant = std::make_shared<plant::Plant>()}}, metrics);
+  const std::vector<Errand> all = command(metrics);
+  EXPECT_EQ(all.size(), 1);
+  return all.front();
 }
 
 std::string text_of(const stream::ExposedWrite& write) {
@@ -39,7 +45,7 @@ std::vector<std::string> causes_of(Errands& errands, std::size_t count) {
 
 TEST(Errand, PressesABoolThatHasBothValuesAndKeepsItsLastingValuesIfThatIsRefused) {
   const Errand made = errand(
-      {{&kLoad, "TRUE"}, {&kSpeed, "3"}, {&kLoad, "FALSE"}, {&kJog, "TRUE"}, {&kHalt, "TRUE"}});
+      {{&kLoad, "TRUE"}, {&kSpeed, "3"}, {&kJog, "TRUE"}, {&kHalt, "TRUE"}, {&kLoad, "FALSE"}});
   EXPECT_EQ(text_of(made.write), "Load=TRUE Speed=3 Jog=TRUE Halt=TRUE then Load=FALSE ");
   EXPECT_EQ(text_of(made.remainder), "Load=FALSE Speed=3 Jog=FALSE Halt=TRUE ");
   EXPECT_TRUE(made.presses);
@@ -48,9 +54,39 @@ TEST(Errand, PressesABoolThatHasBothValuesAndKeepsItsLastingValuesIfThatIsRefuse
 }
 
 TEST(Errand, PressesNothingThatCouldGoWithANumberWhichIsLeftOut) {
-  const Errand made = errand({{&kSpeed, "3"}, {&kLoad, "TRUE"}, {&kLoad, "FALSE"}, {&kSpeed, "0"}});
+  const Errand made = errand({{&kSpeed, "3"}, {&kLoad, "TRUE"}, {&kSpeed, "0"}, {&kLoad, "FALSE"}});
   EXPECT_EQ(text_of(made.write), "Speed=0 Load=FALSE ");
   EXPECT_EQ(made.cut_short, &kSpeed);
+}
+
+std::vector<std::string> writes_of(const std::vector<Metric>& metrics) {
+  std::vector<std::string> writes;
+  for (const Errand& each : command(metrics)) writes.push_back(text_of(each.write));
+  return writes;
+}
+
+TEST(Errand, WhatFollowsAPulseIsAnotherWrite) {
+  const Metric on{&kLoad, "TRUE"};
+  const Metric off{&kLoad, "FALSE"};
+  const std::string pulse = "Load=TRUE then Load=FALSE ";
+  EXPECT_THAT(writes_of({on, off, {&kHalt, "TRUE"}, {&kHalt, "FALSE"}}),
+              ElementsAre(pulse, "Halt=TRUE "));
+  EXPECT_THAT(writes_of({on, on, off, on, off}), ElementsAre(pulse, pulse));
+  EXPECT_THAT(writes_of({off, on, off}), ElementsAre("Load=FALSE ", pulse));
+  EXPECT_THAT(writes_of({{&kSpeed, "3"}, on, off, {&kSpeed, "4"}, on, off, {&kRun, "FALSE"}}),
+              ElementsAre("Speed=3 " + pulse, "Speed=4 " + pulse, "Run=FALSE "));
+  EXPECT_THAT(writes_of({on, {&kJog, "TRUE"}, {&kJog, "FALSE"}, {&kHalt, "TRUE"}, off}),
+              ElementsAre("Load=TRUE Jog=TRUE then Load=FALSE ", "Halt=TRUE "));
+}
+
+TEST(Errands, AStopCancelsNoPressOfItsOwnCommandWhichEndsIfItsFirstWriteFails) {
+  Errands errands;
+  errands.add(command({{&kJog, "TRUE"}, {&kJog, "FALSE"}, {&kRun, "FALSE"}}),
+              kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kLoad, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.allow_until(kNever);
+  EXPECT_THAT(causes_of(errands, 2),
+              ElementsAre("Jog is not exposed as writable", "Load is not exposed as writable"));
 }
 
 TEST(Errand, IsAStopOnlyWithNothingButStopValues) {
@@ -62,8 +98,8 @@ TEST(Errand, IsAStopOnlyWithNothingButStopValues) {
 
 TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
   Errands errands;
-  errands.add(errand({{&kSpeed, "1"}, {&kRun, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
-  errands.add(errand({{&kLoad, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kSpeed, "1"}, {&kRun, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kLoad, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
   errands.allow_until(kNever);
   EXPECT_THAT(causes_of(errands, 2),
               ElementsAre("Speed is not exposed as writable", "Load is not exposed as writable"));
@@ -71,16 +107,16 @@ TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
 
 TEST(Errands, AStopTakesThePlaceOfThePressesThatWait) {
   Errands errands;
-  errands.add(errand({{&kJog, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
-  errands.add(errand({{&kJog, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kJog, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kJog, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
   EXPECT_THAT(errands.take_failures(), testing::IsEmpty());
-  errands.add(errand({{&kRun, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(command({{&kRun, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
   EXPECT_THAT(causes_of(errands, 1), ElementsAre("a stop came while its press was waiting"));
 }
 
 TEST(Errands, OneThatIsTooOldIsRefusedThoughNoLeaseComes) {
   Errands errands;
-  errands.add(errand({{&kRun, "TRUE"}}), Instant::clock::now() - Errands::kMaxAge);
+  errands.add(command({{&kRun, "TRUE"}}), Instant::clock::now() - Errands::kMaxAge);
   std::vector<Errands::Failure> failures;
   ASSERT_TRUE(eventually([&] {
     errands.allow_until(Instant::min());

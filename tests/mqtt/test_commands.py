@@ -1,4 +1,4 @@
-"""A command is one write, and controllers do not wait for each other."""
+"""A command is checked as a whole, and controllers do not wait for each other."""
 
 import test_sparkplug
 
@@ -27,12 +27,12 @@ class ValuesTest(test_sparkplug.SparkplugCase):
     def test_a_pulse_is_not_made_beside_a_bad_value(self):
         pulse = [{"name": "Flag", "boolean_value": value} for value in (True, False)]
         self.refused("too long", lambda: self.scada.send(
-            test_sparkplug.COMMANDS, *pulse, *speeds([1]),
+            test_sparkplug.COMMANDS, *speeds([1]), *pulse,
             {"name": "Label", "string_value": "x" * 99}))
         self.assertEqual(self.read("line", "Speed"), -300)
 
     def test_a_number_that_is_named_twice_gets_its_last_value_with_an_alarm(self):
-        self.refused("a command is one write",
+        self.refused("several values in one write",
                      lambda: self.scada.send(test_sparkplug.COMMANDS, *speeds(range(1, 211))))
         self.wait_for_tag("Speed", value=210)
         self.assertEqual(set(self.scada.history["line.Speed"]), {-300, 210})

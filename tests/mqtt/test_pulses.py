@@ -2,13 +2,12 @@
 
 import signal
 
-from known_bug import known_bug
 from pulse_case import PROGRAM, PULSE, PulseCase, flag, mark
 
 
 class PulsesTest(PulseCase):
     def begin_pulse(self):
-        self.send(*PULSE, mark(7))
+        self.send(mark(7), *PULSE)
         self.wait_for_press()
 
     def assert_ends(self):
@@ -26,8 +25,12 @@ class PulsesTest(PulseCase):
     def test_those_of_one_command_keep_their_order(self):
         self.send(*PULSE, flag("Step", True), flag("Step", False))
         self.settle(3)
-        with known_bug("pulses-of-one-command-lose-their-order", "1 != 2"):
-            self.assertEqual(self.read("line", "Presses"), 2)
+        self.assertEqual(self.read("line", "Presses"), 2)
+
+    def test_each_of_one_tag_counts_though_they_take_longer_than_a_command_may_wait(self):
+        self.send(*PULSE * 7, mark(3))
+        self.wait_for(lambda: self.read("line", "Seen") == 3, "the last write")
+        self.assertEqual(self.read("line", "Presses"), 7)
 
     def test_a_stop_does_not_wait_for_them(self):
         for _ in range(7):
@@ -68,8 +71,7 @@ class PulsesTest(PulseCase):
 
     def test_a_former_node_undoes_no_later_stop(self):
         births = len(self.scada.births)
-        self.send(*PULSE, mark(7))
-        self.send(*PULSE, flag("Run", True), mark(3))
+        self.send(mark(7), *PULSE, *PULSE, flag("Run", True), mark(3))
         self.wait_for(lambda: self.read("line", "Speed") != 2, "the press")
         self.broker.stop()
         self.broker.start()

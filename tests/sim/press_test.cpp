@@ -53,12 +53,12 @@ TEST(Press, LeavesNothingOnThroughATakeoverAtAnyMoment) {
   }
 }
 
-TEST(Press, IsRefusedWhileTheProgramDoesNotRunUnlessItStops) {
+TEST(Press, IsRefusedWhileTheProgramDoesNotRunAndAStopIsKeptUnconfirmed) {
   Scenario plant({.clients = 0});
   plant.world.excuse_deadlines();
   ASSERT_EQ(command(plant, replica::RunCommand::stop), Outcome::done);
   EXPECT_EQ(press(plant), Outcome::not_running);
-  EXPECT_EQ(press(plant, true), Outcome::done);
+  EXPECT_EQ(press(plant, true), Outcome::press_cut_short);
   ASSERT_EQ(command(plant, replica::RunCommand::start), Outcome::done);
   plant.run_periods(3 * kScans);
   EXPECT_EQ(read_tag(plant.world, 0, "Churn"), 1);

@@ -94,9 +94,14 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
       return failure(client::Result::refused,
                      "has a force on the tag that this presses. Release that first");
     case Outcome::press_cut_short:
-      return failure(client::Result::refused,
-                     "was halted, or took a stop, before all its tasks had seen this press. The "
-                     "write's other values were made");
+      reply = failure(client::Result::unknown,
+                      std::ranges::any_of(request.presses, [](auto each) { return each.stops; })
+                          ? "does not run its program now. It keeps this stop for the program, but "
+                            "not through a deploy or a restart. Press again after either"
+                          : "was halted, or took a stop, during this press, so some tasks may have "
+                            "seen it and others not. The write's other values were made");
+      reply.unseen = true;
+      break;
     case Outcome::running:
       return failure(client::Result::unavailable, "has a running copy, which did not answer");
     case Outcome::newer_elsewhere:

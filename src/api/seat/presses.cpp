@@ -46,15 +46,14 @@ class Finder {
     if (written_to(button, request_.bytes) != true) return;
     button.momentary = 1;
     add(tag, button, true, &exposed);
-    // A stop that has to wait for the program is in the tag too, which a deploy or a start may
-    // keep.
-    if (request_.presses.back().stops == 0) leave(tag, false);
+    leave(tag, false);
   }
 
   void take_pulse(const client::Assignment& end) {
     const st::Tag tag = visit_.program().find_tag(end.tag);
-    if (!tag.type->is(st::Kind::boolean)) return;
+    // Any other type's value is one of a later write, and is only checked.
     const bool last = bytes_of(visit_.program(), tag, end.value)[0] != 0;
+    if (!tag.type->is(st::Kind::boolean)) return;
     const st::Button button = st::button_for(visit_.program(), tag);
     const auto is_it = [&](st::Button other) { return other.bit == button.bit; };
     if (std::ranges::any_of(request_.presses, is_it) || written_to(button, request_.bytes) != !last)

@@ -390,8 +390,9 @@ void Clients::follow_presses(Image& image, bool ran) {
     const Request& request = *entry.request;
     const bool goes_on = ran && presses.has(request.presses.front());
     entry.is_pressing = goes_on && presses.is_held();
-    // A stop stays until the program runs. Of a repeat, nothing more is known than that it began.
-    if (!goes_on && !request.repeated && !presses_only_stops(request))
+    // A stop stays until the program runs, but no deploy or start carries it, so it is not
+    // confirmed. Of a repeat, nothing more is known than that it began.
+    if (!ran || (!goes_on && !request.repeated && !presses_only_stops(request)))
       entry.refusal = Outcome::press_cut_short;
   }
 }

@@ -1,10 +1,10 @@
 """Momentary tags, through the API and from a panel."""
 
 import csv
+import select
 import struct
 
 from calls.test_order import OrderCase
-from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -83,7 +83,7 @@ class PressesTest(OrderCase):
         self.assertIn("takes no press", self.press("Start", statuses=(1,)).stderr)
         self.wait_for(lambda: "takes no press" in self.run_vplc("events", self.plant).stdout,
                       "the event")
-        self.press("Halt")
+        self.assertIn("keeps this stop", self.press("Halt", statuses=(1,)).stderr)
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.value("Run") == "FALSE", "the stop")
         self.assertEqual([self.value("Presses"), self.value("Halt")], ["1", "FALSE"])
@@ -100,21 +100,35 @@ class PressesTest(OrderCase):
                 self.rewrite_plant(text.replace("line.Halt", f"line.{tag}"))
                 self.assertIn(cause, self.run_vplc("check", self.plant, statuses=(2,)).stderr)
 
-
-class StopBeforeADeployTest(OrderCase):
-    write_plant, press = PressesTest.write_plant, PressesTest.press
-
-    def test_the_program_sees_it_though_the_button_was_released(self):
+    def test_a_stop_that_a_deploy_can_lose_is_not_confirmed_and_leaves_nothing_on(self):
         self.up()
         self.press("Start")
         self.run_vplc("stop", self.plant, "line")
-        self.press("Halt")
-        self.run_vplc("write", self.plant, "line", "Halt", "FALSE")
+        answer = self.call(self.link("host1"), "PUT", "tags/Halt", "TRUE")
+        self.assertEqual((answer["result"], answer.get("unseen")), ("unknown", True))
         (self.folder / "line.st").write_text(
             PROGRAM.replace("Speed : INT;", "Speed : INT; Ran : BOOL;")
             .replace("Total := Presses;", "Total := Presses; Ran := TRUE;"))
         self.run_vplc("deploy", self.plant)
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
-        with known_bug("stop-press-does-not-outlast-a-deploy", "was lost"):
-            self.assertEqual(self.value("Run"), "FALSE", "the stop was lost")
+        self.assertEqual(self.value("Halt"), "FALSE")
+        self.press("Halt")
+        self.assertEqual(self.value("Run"), "FALSE")
+
+    def test_a_panels_press_that_is_seen_but_cut_short_is_not_refused(self):
+        (self.folder / "line.st").write_text(PROGRAM.replace("T#200ms", "T#1s"))
+        self.up()
+
+        def is_cut_short():
+            before, panel = self.read("line", "Presses"), self.panel("host1", "101")
+            panel.sendall(PRESS)
+            self.wait_for(lambda: select.select([panel], [], [], 0)[0]
+                          or self.read("line", "Presses") > before, "the press")
+            self.press("Halt")
+            answer = panel.recv(100)
+            if self.read("line", "Presses") > before:
+                self.assertIn(answer[7:], (PRESS[7:], bytes([0x85, 11])))
+            return answer[7:] == bytes([0x85, 11])
+
+        self.wait_for(is_cut_short, "a press that a stop ends")
