@@ -52,13 +52,13 @@ One wrong guess remains: keys made by 0.8.0, a plant run from files by 0.7.0, an
 - Tests of the store fill the ledger with a pattern, which made a log of "format 43". A stored state now raises the format only to a level that exists.
 - A drill of 18 controllers (20 and 100 ms) on 6 hosts and three CPUs rolled from 0.7.0 and committed in 26 s. All 11,073 scans were right, and the longest gap was 1.21 periods. That is one run.
 
-
 ## The packages, and a model tester's faults
 
 `scripts/test-package` rolls three containers under Debian 12's own systemd from the package of 0.7.0: two hosts forward and back, then all forward, a commit and a deploy. They have etcd and TLS, an EtherNet/IP adapter, and a Modbus device behind a field that stays on 0.7.0.
-It passed at its first run, in 80 s. No controller started again, and neither device's value fell, with watchdogs of 5 s. The containers shared one machine, and had no real-time priority or locked memory, so this says nothing of deadlines.
+It passed in all three runs, the first in 80 s. No controller started again, and neither device's value fell, with watchdogs of 5 s. The containers shared one machine, and had no real-time priority or locked memory, so this says nothing of deadlines.
 
 `lifecycle.sh` failed twice, both by its own fault. It formatted no host, and it edited the description after the commit with no deploy. The units needed no change: three hosts that were restarted at once took turns within one run.
+The test of OPC UA beside them once took the server's own certificate for the client's, since the library moves that through `rejected` as it starts. It now waits for the server to listen.
 
 On bare processes, no write was lost and no running controller started again in these cases, bar the restarts that a power cut or a single host demands:
 

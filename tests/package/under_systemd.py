@@ -119,6 +119,8 @@ class UnderSystemd(Installed):
         self.run_vplc("token", PLANT, "issue scada --write 'behind.*' --file /var/lib/vplc/keys/ua")
         client = (ROOT / ".cache/asyncua/bin/python", "-B", ROOT / "tests/package/scada.py",
                   self.folder, "10.0.0.14:4840", self.key("ua"), "behind.Wanted")
+        # While the server starts, its own certificate passes through the folder of rejected ones.
+        self.wait_for(lambda: "it listens at" in d.journal(), "the server")
         self.wait_for(lambda: self.at_desk(*client).returncode
                       and d.sh("ls /var/lib/vplc-opcua/pki/rejected", (0, 2)).stdout, "a refusal")
         d.sh("cd /var/lib/vplc-opcua/pki; mv rejected/* trusted/certs")
