@@ -1,0 +1,86 @@
+# The outside check of 0.8.0
+
+A model tester that wrote none of vplc recorded what clients and devices sent and got under load and faults, and checked the record against the promises.
+The program was a build of 0.8.0 in progress, so the check must be repeated on the release.
+
+**No confirmed write was lost or doubled, and no output or value was wrong.** Two reports misled, once each: [a shutdown's](bugs/shutdown-misses-a-hosts-answer.md) and [an event](bugs/lost-is-told-after-a-start.md).
+
+## The promises
+
+| Source | Promise | How the record is checked |
+|---|---|---|
+| The brief | Outputs leave only after a standby has their scan, or are flagged. With no copy they go safe | No unflagged output while all other hosts are dead. No count falls except in a resume |
+| The brief | A coupler takes rising cycles from one copy | Every frame's cycle, epoch and host |
+| The brief | Outputs are fresh within two periods, or safe | Gaps at each controller's first coupler in single faults. None is held past its watchdog |
+| The brief | Outputs equal those of a run with no fault | Each scan carries a hash of its history, which the checker works out again |
+| [Faults](../docs/faults.md) | A confirmed write survives crashes and one bad disk, and is made once, in one scan | The program books each write with its scan |
+| [Internals](../docs/internals/promises.md) | Reads, streams, panels, MQTT and links show one scan, and never go back | Each value is matched with its scan |
+| Internals | Only `start` ends a stop, only a reset a lock. Forces and deploys outlive takeovers | Outputs and scans after each confirmed command |
+| Internals | The status and the history tell what happened | Both are compared with the couplers' log and the commands |
+| New | An upgrade stops no line and loses nothing, and a host can go back before the commit | All of the above, while hosts roll |
+| New | After `vplc shutdown` exits with 0, outputs are safe and all is saved | No output is on, and no resume follows, also if the disks lose power at once |
+| New | A write of TRUE to a `momentary` tag is one press, and is never left on | The program counts the scans with each button on |
+| New | A panel's write is refused if another connection has written that value since its last answer | A has an answer, B's setpoint is confirmed, and only then does A send its own |
+
+## What is weaker than in 0.7.0
+
+This compares the manuals. The brief's five promises and that of confirmed writes are unchanged. Receipts, resumes after a stop on one disk, and stopped deploys promise more.
+
+- **A metric that an MQTT command names twice no longer begins a second write.** Earlier numbers are dropped with an alarm. Pulses of two tags come together with none, so a start and then a stop could leave a machine running. That was a known issue when this was written.
+- A pulse of an output, or of a tag that a link takes, is refused.
+- Panels get exception 6 in more cases, above all one that polls with no pause.
+- With `on_standby_loss = "stop"`, a long `watchdog` no longer rides through a wait for a standby.
+- `after_power_loss = "restart"` needs an operator if one host outlived the others by half a second.
+- A packaged host can take 15 minutes to stop. A deployed plant cannot go back to files. Rings of waiting links and some constructs of the language are refused.
+- **Ten known issues became [assumptions](../docs/faults.md#what-vplc-assumes),** some after a partial fix: all disks put back, rival forced resumes, falling cycles, a device with no watchdog, a held request, a paused machine, a refusal that dies with the primary, a pulse in a takeover, a death after couplers reboot, and an outdated field. What remains of each still happens, so the shorter list of known issues is not all fixes.
+
+## The runs
+
+Each host had a network namespace and an ext4 disk of its own. Six controllers ran at 40 to 200 ms. Every seed was drawn at random and run once.
+A roll begins on 0.7.0, changes one host at a time by a drain or a kill, takes one back and forth, commits, upgrades the field and deploys momentary tags. Faults come between those steps.
+Each run had three hosts unless it says otherwise. The steps of a roll count as faults.
+
+| Run | Seed | Faults | Confirmed writes | Outcome |
+|---|---|---|---|---|
+| Shutdowns, overloaded | 6740334 | 2 | 552 | Failed: stale streams, and no full status for 45 s |
+| Roll, single faults, overloaded | 7368725 | 9 | 848 | Failed: stale streams |
+| Several at once, overloaded | 9293930 | 8 | 1,247 | Failed: stale streams, and no full status for 45 s |
+| No faults | 11062496 | 0 | 671 | Passed |
+| Several at once | 1559137 | 28 | 1,683 | Failed by a mistake of the checker |
+| Several at once, four hosts | 435238 | 22 | 1,502 | Passed |
+| Several at once | 4530075 | 29 | 1,572 | Failed: a `lost` event after the start. Also a mistake of the checker |
+| Several at once | 7084191 | 32 | 2,255 | Passed |
+| Single faults and services | 9538643 | 51 | 2,198 | Passed |
+| Shutdowns | 4094996 | 18 | 916 | Passed |
+| Roll, single faults | 14268060 | 37 | 1,977 | Passed |
+| Roll, single faults | 857581 | 55 | 3,015 | Passed |
+| Roll, several at once | 2605908 | 25 | 908 | Failed by a mistake of the checker |
+| Roll, several at once | 15158407 | 39 | 2,610 | Passed, with one needless exit 1 of a shutdown |
+| 0.7.0 alone, no faults | 3793952 | 0 | 663 | Passed |
+| 0.7.0 alone, deploys and several at once | 15386645 | 25 | 2,312 | Passed |
+
+The 14 runs of 0.8.0 had 355 faults, 21,954 confirmed writes, 4,447 writes with no known outcome, 1,798 confirmed panel writes, 2,362 MQTT commands made, 346,587 coupler outputs and 165,288 device writes.
+They also had 1,492 confirmed presses, 339 MQTT presses seen, 568 late setpoints of which none was made, and 27 shutdowns. Eight of those exited with 1, and in seven of the eight a host was killed meanwhile.
+
+**The first three runs overloaded their three CPUs.** Most calls could not connect within a second, and the hosts' APIs starved while scans went on. No check of data or outputs failed in them.
+A host of 0.7.0 took 27 to 28% of a CPU under a lighter load, and one of 0.8.0 took 29 to 40%, with presses and rival panels added. That is one sample, and no comparison of cost.
+Later runs went two at a time, with half the rate of calls and bursts of 15 writes in place of up to 300. So **they are a lighter load than 0.7.0's check had.**
+
+**The checker's mistakes** were mended, and the same records checked again. It took the resume of a faulted and stopped controller for a start.
+It read `LOST_SCANS()` from after a later clean start, and the first mend of that read it from before the resume.
+
+Findings that the manual allows, or that load may explain:
+
+- Controllers with one standby needed a resume after two hosts were killed, as in 0.7.0.
+- Two restores and three handovers were missing from the history. Each came just before all hosts went down and one disk was emptied or put back.
+- MQTT devices got a needless `DDEATH` in four runs, during deploys or while the CPUs were full. It did not recur on either release once the machine was quieter.
+
+## The checker can fail
+
+26 errors were planted one at a time in the record of seed 1559137, seven of them for the new promises. It caught 24.
+It missed a device that went back and a panel's mixed scan. Both checks are off for some seconds around a resume, and that record has 56. It caught both in the record of seed 4094996, which has none.
+
+## Not checked
+
+Periods under 40 ms, large plants, EtherNet/IP, OPC UA, wrong calendars, two disks that go back, Stop buttons, and presses for slow tasks.
+An MQTT press has no answer, so the check shows only that none was doubled, left on or parted from its value.
