@@ -1,6 +1,6 @@
 # A stop that waits for the program does not outlast a deploy or a restart
 
-- **State.** Fixed.
+- **State.** Open for a repeat with the same id, which is answered `done` after the press was dropped. The first answer is fixed.
 - **Found by** a model tester, on real processes.
 - **How it showed.** A `momentary` tag with `stop_value = true` was pressed while the program waited for a coupler, and the answer was `done`. A deploy, or a clean restart of all hosts, came before the program ran. The machine's latch was retained.
   - If the client had also written FALSE, as most panels do, the machine ran again. So it did after a restart if the tag was not retained.
