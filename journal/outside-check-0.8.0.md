@@ -26,9 +26,9 @@ The program was a build of 0.8.0 in progress, so the check must be repeated on t
 
 This compares the manuals. The brief's five promises and that of confirmed writes are unchanged. Receipts, resumes after a stop on one disk, and stopped deploys promise more.
 
-- **A metric that an MQTT command names twice no longer begins a second write.** Earlier numbers are dropped with an alarm. Pulses of two tags come together with none, so a start and then a stop could leave a machine running. That was a known issue when this was written.
+- **A number or text that an MQTT command names twice, with no pulse between, gets only its last value,** with an alarm. At most three pulses may overlap.
 - A pulse of an output, or of a tag that a link takes, is refused.
-- Panels get exception 6 in more cases, above all one that polls with no pause.
+- Panels get exception 6 in more cases.
 - With `on_standby_loss = "stop"`, a long `watchdog` no longer rides through a wait for a standby.
 - `after_power_loss = "restart"` needs an operator if one host outlived the others by half a second.
 - A packaged host can take 15 minutes to stop. A deployed plant cannot go back to files. Rings of waiting links and some constructs of the language are refused.
