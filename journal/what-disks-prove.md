@@ -30,8 +30,8 @@ A stop must work on the last host. If that host's disk then goes back, nothing h
 | A primary marks its disk the moment that it is alone | Not built. Servers lose power tens of milliseconds apart, so nearly every real power cut would leave a mark |
 | It marks its disk after 500 ms alone | Built. The mark is a receipt that names one disk, so no format changes. It counts until a second disk has its cycle |
 
-The price is that a server which outlives the others, as on a UPS, makes its controllers come back stopped, even with `after_power_loss = "restart"`.
-That restart is the start that nobody asks for, so it gets no weaker rule.
+The price is that a server which outlives the others, as on a UPS, makes a resume begin stopped.
+At first that held for `after_power_loss = "restart"` too. But servers seldom lose power together, so such a plant would not have restarted where 0.7.0 did. That setting is consent, and now trusts the last disk unless it is proven old. `limit-lone-restarts` shows what this gives up.
 
 At first the mark went to every seat, as other receipts do. `confirm-mark-for-all` shows the fault: it replaces the spare's receipt for two disks, and both can then go back unseen.
 
@@ -46,6 +46,7 @@ So no mark in the keys or revisions can tell a rebuild from a wrong format of ev
 - A first start needed only a majority on disk. The third log stayed blank, and agreed with two wrongly formatted ones that nothing had run. Now every seat records it, unless its disk fails.
   A seat that began a start of its own at that moment agrees to no other, so its own counts. That it would hold up the plant was also a wrong guess at why `Lag.LongScansMakeNoTakeoverLate` did not start once.
   There the first scans came microseconds later, and two standbys changed places before the last had paired, in 1 seed of 200. The simulator's start now allows that order where scans are long.
+  A model tester saw that order in 3 of 4,000 seeds, and in 2 with the change taken out. All ended on their usual seats.
 - With no state left, one formatted log did not count as lost, though the others knew of a start. Now it does. The price is a `--force` if a host dies amid a controller's very first start.
 
 A formatted log could also lose its mark once it meets a run that it did not begin. That was not built: hosts that are rightly added would lose it too, and a plant with all servers renewed could start no new controller unforced.

@@ -2,7 +2,7 @@
  * Census::gone_back and Census::ran_on_one_disk. Seat 0 is the primary. Any other seat may become
  * its standby, or cease to be. The site loses power once, and some disks then get an older copy.
  *
- * Each NO_... setting takes one rule out. */
+ * RESTARTS is `after_power_loss = "restart"`. Each NO_... setting takes one rule out. */
 
 #ifndef SEATS
 #define SEATS 3
@@ -43,6 +43,9 @@ inline keep(s, receipt_cycle, names) {
 
 #if !defined(STOPS) || defined(ANY_COPY)
 #define MAY_COPY(s) true
+#elif defined(RESTARTS) && !defined(LONE_COPY)
+/* What vplc assumes then: a copy of the last disk is older than a receipt that another has. */
+#define MAY_COPY(s) (s != 0 || MAX(disk[0].stored, disk[0].receipt) < disk[1].receipt)
 #elif defined(NO_MARK)
 #define MAY_COPY(s) (s != 0 || (standby == ALONE && disk[0].stored > alone_from))
 #else
@@ -79,6 +82,9 @@ inline resume() {
     };
     doubts = doubts || (COUNT(found[i].named) == 1 && holders < 2)
   };
+#ifdef RESTARTS
+  doubts = false;
+#endif
   keeps_write = COUNT(gone_back) >= 2 || newest >= written;
   keeps_stop = gone_back != 0 || doubts || newest >= stopped;
   assert(keeps_write);

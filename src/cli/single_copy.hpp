@@ -8,7 +8,8 @@ namespace vplc::cli {
 
 inline void warn_of_missing_receipt(const client::Reply& reply, std::string_view controller) {
   if (reply.copies == 2 && reply.lacks_receipt)
-    fmt::print(stderr, "Saved on two disks. No third host of {} knows of it yet\n", controller);
+    fmt::print(stderr, "Saved on two disks. No third host of {} has confirmed it yet\n",
+               controller);
 }
 
 /// For a change of values that is done.

@@ -134,23 +134,71 @@ TEST(Receipts, AResumeSeesThatTheLastHostsDiskHasGoneBack) {
 }
 
 TEST(StopOnOneDisk, ItOutlivesACopyFromAfterTheOthersWentDown) {
-  for (const bool is_unattended : {false, true}) {
-    for (const std::uint32_t hosts : {2, 3, 4}) {
-      Scenario plant(
-          {.hosts = hosts, .period = 10ms, .clients = 0, .restarts_unasked = is_unattended});
-      leave_alone(plant, 800ms);
-      Disk& disk = plant.host(hosts - 1).disk();
-      const Disk::Contents old = disk.contents();
-      stop(plant);
+  for (const std::uint32_t hosts : {2, 3, 4}) {
+    Scenario plant({.hosts = hosts, .period = 10ms, .clients = 0});
+    leave_alone(plant, 800ms);
+    Disk& disk = plant.host(hosts - 1).disk();
+    const Disk::Contents old = disk.contents();
+    stop(plant);
+    black_out(plant);
+    disk.replace(old);
+    EXPECT_EQ(resume(plant), StopDoubt::one_disk) << hosts;
+    EXPECT_TRUE(plant.stays_safe());
+    EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+  }
+}
+
+TEST(StaggeredPowerCut, AControllerThatMayRestartDoesSoUnlessItWasStopped) {
+  for (const bool is_stopped : {false, true}) {
+    for (const std::uint32_t hosts : {1, 2, 3, 4}) {
+      Scenario plant({.hosts = hosts, .period = 10ms, .clients = 0, .restarts_unasked = true});
+      leave_alone(plant, 5s);
+      if (is_stopped) stop(plant);
       black_out(plant);
-      disk.replace(old);
-      if (is_unattended) {
-        plant.world.start_hosts();
-      } else {
-        EXPECT_EQ(resume(plant), StopDoubt::one_disk) << hosts;
+      plant.world.start_hosts();
+      EXPECT_EQ(plant.stays_safe(), is_stopped) << hosts;
+      EXPECT_EQ(plant.world.status(0).halts.by_operator, is_stopped) << hosts;
+    }
+  }
+}
+
+TEST(StaggeredPowerCut, ADiskThatIsProvenOldStillKeepsItStopped) {
+  // The other hosts' receipts show an early copy, and couplers that stayed on show a late one.
+  for (const bool is_early : {false, true}) {
+    Scenario plant(
+        {.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0, .restarts_unasked = true});
+    Disk& disk = plant.host(2).disk();
+    plant.world.run_for(1s);
+    Disk::Contents old = disk.contents();
+    plant.world.run_for(3s);
+    leave_alone(plant, 2s);
+    if (!is_early) old = disk.contents();
+    plant.world.run_for(4s);
+    stop(plant);
+    is_early ? black_out(plant) : plant.host(2).crash();
+    disk.replace(old);
+    plant.world.start_hosts();
+    EXPECT_TRUE(plant.stays_safe()) << is_early;
+    EXPECT_TRUE(plant.world.status(0).halts.by_operator) << is_early;
+  }
+}
+
+TEST(SoundDisks, APowerCutOfAllServersCastsNoDoubt) {
+  std::uint64_t seed = 0;
+  for (const std::uint32_t hosts : {1, 2, 3}) {
+    for (const Duration period : {10ms, 1000ms, 5000ms}) {
+      for (const Duration sync : {4ms, 300ms, 900ms}) {
+        for (const bool couplers_stay_on : {false, true}) {
+          Scenario plant({.hosts = hosts, .period = period, .clients = 0}, ++seed);
+          plant.judged = false;
+          for (std::uint32_t host = 0; host < hosts; ++host)
+            plant.host(host).disk().set_delay(sync);
+          plant.world.run_for(4s + plant.periods(3) + seed * 70ms);
+          for (std::uint32_t host = 0; host < hosts; ++host) plant.host(host).crash();
+          if (!couplers_stay_on) plant.machine().reboot();
+          EXPECT_EQ(resume(plant), StopDoubt::none) << seed;
+        }
       }
-      EXPECT_TRUE(plant.stays_safe());
-      EXPECT_TRUE(plant.world.status(0).halts.by_operator);
     }
   }
 }

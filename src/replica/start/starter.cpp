@@ -285,7 +285,10 @@ void Starter::judge(SeatIndex newest, Instant now) {
 
 StopDoubt Starter::doubt_of(SeatIndex newest) const {
   if ((census_.bad_disks(newest) | missed_) != 0) return StopDoubt::missing_disk;
-  if (census_.ran_on_one_disk(newest)) return StopDoubt::one_disk;
+  // Servers seldom lose power together, and nothing shows that the last one's disk is old.
+  const bool has_consent =
+      restarts_unasked() && census_[newest].disk.revision >= context_.spec.past.restarts_since;
+  if (!has_consent && census_.ran_on_one_disk(newest)) return StopDoubt::one_disk;
   const Cycle stored = std::max(census_[newest].stored.cycle, context_.spec.first_cycle);
   const Cycle slack = std::max<Cycle>(kOldestTrustedSave / context_.spec.period, kMostTrustedScans);
   return last_applied_ > stored + slack ? StopDoubt::old_state : StopDoubt::none;

@@ -650,7 +650,7 @@ components:
         cycle: *count
         copies: {type: integer, description: How many copies hold that scan}
         forgotten: {type: boolean, description: "The repeat came too late to be told from a new change, and was not made"}
-        lacks_receipt: {type: boolean, description: "The controller has a third host, but no third disk knows of this change yet"}
+        lacks_receipt: {type: boolean, description: "The controller has a third host, but no third disk has confirmed this change yet"}
         unseen: {type: boolean, description: "The write was made, but some task may not see its press. Look at the machine, and press again with a new id"}
         unsaved: {type: boolean, description: "The stop, write or restore is in effect, but only one disk has it"}
         overtaken: {type: boolean, description: "A stop may have been given after this start or resume, and stands"}
