@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 76
+## Open: 78
 
 ### Access
 
@@ -15,14 +15,15 @@
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
-- [A panel that polls with no pause is refused once after each other panel's write](panel-that-never-pauses-is-refused.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
+- [A shutdown says that a host which has ended may still be running](shutdown-misses-a-hosts-answer.md)
 
 ### Deploys
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
+- [A folder that cannot tell its base can undo a change](folder-that-cannot-tell-its-base.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
@@ -36,6 +37,7 @@
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
+- [A stateful firewall passes the test of UDP port 2222](knock-passes-a-stateful-firewall.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
@@ -52,9 +54,9 @@
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
+- [A pull knows only the files that were compiled](pull-knows-only-compiled-files.md)
 - [Some meanings of TwinCAT have no recording](some-meanings-of-twincat-have-no-recording.md)
 - [Some values differ from Beremiz's](some-values-differ-from-beremizs.md)
-- [Written text ignores `strings = "windows-1252"`](written-text-ignores-strings.md)
 
 ### Links
 
@@ -77,8 +79,8 @@
 
 ### Status and history
 
+- [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
-- [Pulses of two tags in one command lose their order](pulses-of-one-command-lose-their-order.md)
 
 ### Takeovers
 
@@ -126,7 +128,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 727
+## Closed: 731
 
 ### Access
 
@@ -240,6 +242,7 @@
 - [A panel's delayed setpoint can overwrite a later one](panel-setpoint-is-delayed.md)
 - [A panel's delayed start undid a stop from another address](panel-start-after-another-stop.md)
 - [A panel's stop was lost beside a bad setpoint](panel-stop-is-lost-beside-bad-value.md)
+- [A panel that polls with no pause is refused once after each other panel's write](panel-that-never-pauses-is-refused.md)
 - [A panel's cyclic write starved queued writes](panel-write-starves-queued-writes.md)
 - [With the listed ports, every host took the panels' address](ports-lack-vrrp.md)
 - [A pulse stayed on if its end came with a bad value](pulse-with-bad-value-stays-on.md)
@@ -520,6 +523,7 @@
 - [A stock device's `latch` loses the pulses of a short wait](short-wait-drops-a-devices-pulse.md)
 - [A shutdown of one host after the other leaves devices on](shutdown-in-turn-leaves-devices-on.md)
 - [A shutdown gives `safe` only 1.15 periods](shutdown-leaves-slow-devices-on.md)
+- [A slow adapter that ignores TCP is taken for a queue](slow-adapter-with-no-tcp-trips.md)
 - [At periods of over 10 s, a primary that is cut from its devices stays](slow-controller-stays-cut-off.md)
 - [A slow device whose inputs are needed cannot be added online](slow-device-cannot-be-added.md)
 - [A slow neighbour makes a fast device hold for 3.9 periods](slow-neighbour-delays-a-handover.md)
@@ -646,6 +650,7 @@
 - [An unrelated block inherits running state](unrelated-block-inherits-state.md)
 - [Three vendors' forms were refused, or got no clear message](vendors-forms.md)
 - [A member at %M undid assignments to that memory](wired-memory-undoes-assignment.md)
+- [Written text ignores `strings = "windows-1252"`](written-text-ignores-strings.md)
 
 ### Links
 
@@ -801,6 +806,7 @@
 - [The keyboard could not reach older captures](page-reorders-captures.md)
 - [The page said seven things that were not so](page-says-what-is-false.md)
 - [A short name of a host was too small to tap](page-short-host-names.md)
+- [Pulses of two tags in one command lose their order](pulses-of-one-command-lose-their-order.md)
 - [Removed controllers captures](removed-controllers-captures.md)
 - [The history told a retried call twice](retried-call-is-told-twice.md)
 - [Returning host brings back conditions](returning-host-brings-back-conditions.md)

@@ -121,7 +121,9 @@ const KINDS = new Map(
       read: same,
       literal: (/** @type {string?} */ text, isLatin1 = false) => {
         const fits = isLatin1 && !/[\u0100-\uffff]/.test(text || "");
-        return `'${escaped(Buffer.from(text || "", fits ? "latin1" : "utf8"), /../g)}'`;
+        const bytes = (/** @type {string} */ part) => escaped(Buffer.from(part, "latin1"), /../g);
+        // An escape is a byte, but a character that stands as itself takes the program's encoding.
+        return `'${(text || "").replace(fits ? /.+/gs : /[^\u0080-\uffff]+/g, bytes)}'`;
       },
     },
     WSTRING: {

@@ -54,7 +54,8 @@ RestoreDraft::LeftOut RestoreDraft::assign(const Target& target, std::string_vie
   const std::size_t size = tag.region.size;
   const st::Type list = st::make_array(*tag.type, 1, target.steps.size(), {});
   st::Tag whole = tag;
-  if (target.is_list) whole = {.name = whole.name, .region = {0, list.size}, .type = &list};
+  if (target.is_list)
+    whole = {.name = whole.name, .region = {0, list.size}, .type = &list, .strings = tag.strings};
   const st::Parts parts =
       tag.type->is(st::Kind::pointer)
           ? parts_of_references(program_, target, text)

@@ -59,6 +59,7 @@ class CompiledProgram final : public Program {
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     separate_names(tags);
+    for (Tag& tag : tags) tag.strings = options.dialect.strings;
     const std::string aliases = translation.logix_names.aliases.text();
     tags_ = TagIndex(std::move(tags), std::move(translation.logix_names.aliases));
     for (const auto& [path, address] : translation.logix_names.wired) {

@@ -94,6 +94,8 @@ struct Tag {
   /// Of a whole variable of a PROGRAM: its declaration and its instance's. The program owns them.
   const Variable* declaration = nullptr;
   const Variable* instance = nullptr;
+  /// The program's. Text that is written to the tag, or shown from it, goes by this.
+  Strings strings = Strings::unstated;
 };
 
 /// The place of a member's address, if a VAR_CONFIG gives it one, and otherwise the tag itself.

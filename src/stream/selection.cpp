@@ -174,7 +174,7 @@ Sample Selection::compare(replica::Request& request) {
     entry.problem = chosen.problem;
     if (!chosen.problem.empty()) continue;
     entry.value = value_of(chosen.tag, ByteView(request.bytes).subspan(chosen.at));
-    entry.is_latin1 = is_latin1(*chosen.tag.type, ByteView(request.bytes).subspan(chosen.at));
+    entry.is_latin1 = is_latin1(chosen.tag, ByteView(request.bytes).subspan(chosen.at));
     if (!sample.whole) continue;
     entry.type = chosen.tag.type_name;
     entry.elementary = elementary_of(chosen.tag);

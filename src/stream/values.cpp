@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/number.hpp"
+#include "st/syntax/unicode.hpp"
 #include "st/types/value.hpp"
 
 namespace vplc::stream {
@@ -21,8 +22,9 @@ bool is_utf8(const std::string& text) {
   return dump(Json::error_handler_t::ignore) == dump(Json::error_handler_t::replace);
 }
 
-/// A WSTRING is UTF-16. A STRING is UTF-8 if it can be, and otherwise Latin-1.
-std::string text_of(const std::string& bytes, std::uint32_t width) {
+/// A WSTRING is UTF-16. A STRING that is not Windows-1252 is UTF-8 if it can be, or else Latin-1.
+std::string text_of(const std::string& bytes, std::uint32_t width, st::Strings strings) {
+  if (width == 1 && strings == st::Strings::windows_1252) return st::windows_1252_as_utf8(bytes);
   if (width == 1 && is_utf8(bytes)) return bytes;
   std::vector<std::uint16_t> units(bytes.size() / width);
   for (std::size_t at = 0; at < units.size(); ++at) {
@@ -40,19 +42,19 @@ std::string text_of(const std::string& bytes, std::uint32_t width) {
   return Json::parse('"' + escaped + '"');
 }
 
-void append_parts(std::string& out, const st::Type& type, ByteView bytes);
+void append_parts(std::string& out, const st::Type& type, ByteView bytes, st::Strings strings);
 
-Value value_of(const st::Type& type, ByteView bytes) {
+Value value_of(const st::Type& type, ByteView bytes, st::Strings strings) {
   if (type.is(Kind::array) || type.fields != nullptr) {
     Compound compound;
-    append_parts(compound.json, type, bytes);
+    append_parts(compound.json, type, bytes, strings);
     return compound;
   }
   if (type.is(Kind::character)) {
-    return text_of({bytes.begin(), bytes.begin() + type.size}, type.size);
+    return text_of({bytes.begin(), bytes.begin() + type.size}, type.size, strings);
   }
   const st::Constant value = st::load(type, bytes);
-  if (type.is(Kind::string)) return text_of(value.bytes, type.character_size());
+  if (type.is(Kind::string)) return text_of(value.bytes, type.character_size(), strings);
   if (type.is(Kind::boolean)) return value.integer != 0;
   if (type.is_real()) {
     if (type.size == sizeof(double) || !std::isfinite(value.real)) return value.real;
@@ -70,19 +72,19 @@ Value value_of(const st::Type& type, ByteView bytes) {
   return static_cast<std::int64_t>(value.integer);
 }
 
-void append_parts(std::string& out, const st::Type& type, ByteView bytes) {
+void append_parts(std::string& out, const st::Type& type, ByteView bytes, st::Strings strings) {
   const bool is_array = type.is(Kind::array);
   out += is_array ? '[' : '{';
   if (is_array) {
     for (std::uint32_t at = 0; at < type.size; at += type.element->size) {
-      append_json(out, value_of(*type.element, bytes.subspan(at)));
+      append_json(out, value_of(*type.element, bytes.subspan(at), strings));
       out += ',';
     }
   } else {
     for (const st::Variable& field : *type.fields) {
       if (field.storage != st::Storage::member) continue;
       out += '"' + field.name + "\":";
-      append_json(out, value_of(*field.type, st::member_bytes(field, bytes)));
+      append_json(out, value_of(*field.type, st::member_bytes(field, bytes), strings));
       out += ',';
     }
   }
@@ -94,14 +96,17 @@ void append_parts(std::string& out, const st::Type& type, ByteView bytes) {
 
 Value value_of(const st::Tag& tag, ByteView bytes) {
   if (tag.bit) return (bytes[0] >> *tag.bit & 1) != 0;
-  return value_of(*tag.type, bytes);
+  return value_of(*tag.type, bytes, tag.strings);
 }
 
-bool is_latin1(const st::Type& type, ByteView bytes) {
+bool is_latin1(const st::Tag& tag, ByteView bytes) {
+  if (tag.strings == st::Strings::windows_1252) return false;
+  const st::Type& type = *tag.type;
   const st::Type* element = &type;
   while (element->is(Kind::array)) element = element->element;
   if (element->is(Kind::character)) return element->size == 1;
   if (!element->is(Kind::string) || element->character_size() != 1) return false;
+  if (tag.strings == st::Strings::utf8) return false;
   for (std::uint32_t at = 0; at < type.size; at += element->size) {
     if (!is_utf8(st::load(*element, bytes.subspan(at)).bytes)) return true;
   }

@@ -9,7 +9,7 @@ namespace vplc::stream {
 /// `bytes` begins with the tag's region.
 Value value_of(const st::Tag& tag, ByteView bytes);
 /// See Reading::is_latin1.
-bool is_latin1(const st::Type& type, ByteView bytes);
+bool is_latin1(const st::Tag& tag, ByteView bytes);
 /// See Reading::elementary.
 std::string elementary_of(const st::Tag& tag);
 

@@ -12,6 +12,7 @@
 #include "client/client.hpp"
 #include "client/limits.hpp"
 #include "st/syntax/source.hpp"
+#include "st/syntax/unicode.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::stream {
@@ -50,10 +51,11 @@ std::string wide_literal(const std::string& text) {
   return literal + '"';
 }
 
-std::string narrow_literal(const std::string& text) {
+/// An escape is a byte, but a character that stands as itself takes the program's encoding.
+std::string narrow_literal(const std::string& text, bool as_bytes) {
   std::string literal = "'";
   for (const unsigned char c : text) {
-    const bool plain = c >= ' ' && c <= '~' && c != '$' && c != '\'';
+    const bool plain = c > INT8_MAX ? !as_bytes : c >= ' ' && c <= '~' && c != '$' && c != '\'';
     literal += plain ? std::string(1, static_cast<char>(c)) : fmt::format("${:02X}", c);
   }
   return literal + '\'';
@@ -120,7 +122,8 @@ std::string literal_of(const Value& value, std::string_view elementary, bool is_
   const auto* text = std::get_if<std::string>(&value);
   if (text == nullptr) throw InputError("only a single value can be written");
   if (elementary == "WSTRING") return wide_literal(*text);
-  return elementary == "STRING" ? narrow_literal(is_latin1 ? as_latin1(*text) : *text) : *text;
+  if (elementary != "STRING") return *text;
+  return narrow_literal(is_latin1 ? as_latin1(*text) : *text, is_latin1 || !st::to_utf16(*text));
 }
 
 void take_pulse_ends(client::Call& call) {

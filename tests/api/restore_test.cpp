@@ -12,6 +12,8 @@
 #include "st/drawings.hpp"
 #include "st/logix_export.hpp"
 #include "stream/selection.hpp"
+#include "stream/values.hpp"
+#include "stream/write.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::api {
@@ -103,6 +105,26 @@ constexpr std::array<std::pair<const char*, const char*>, 9> kParts{{
 std::string filled(const std::string& pattern, std::size_t number, std::mt19937& random) {
   return std::regex_replace(std::regex_replace(pattern, std::regex("@"), std::to_string(number)),
                             std::regex("\\?"), std::to_string(50 + random() % 200));
+}
+
+TEST_F(Restore, TextInWindows1252ComesBackFromABackupAndFromScada) {
+  const std::string source =
+      "PROGRAM P VAR RETAIN s : STRING; a : ARRAY[1..2] OF STRING; END_VAR END_PROGRAM";
+  Running line = start(source, {.strings = st::Strings::windows_1252});
+  Running other = line;
+  line.set("s", "'$C3$A4€'");
+  line.set("a", "['Käse', '$81']");
+  EXPECT_THAT(other.restore(line.back_up()), IsEmpty());
+  EXPECT_EQ(other.get("s") + other.get("a"), "'$C3$A4$80'['K$E4se', '$81']");
+  EXPECT_THAT(other.restore("a[1..2] := ['ö', 'ü'];"), IsEmpty());
+  EXPECT_EQ(other.get("a"), "['$F6', '$FC']");
+
+  const st::Tag tag = line.program->find_tag("s");
+  const ByteView bytes = ByteView(line.image).subspan(tag.region.offset);
+  const stream::Value shown = stream::value_of(tag, bytes);
+  EXPECT_EQ(std::get<std::string>(shown), "Ã¤€");
+  other.set("s", stream::literal_of(shown, "STRING", stream::is_latin1(tag, bytes)));
+  EXPECT_EQ(other.get("s"), line.get("s"));
 }
 
 TEST_F(Restore, GeneratedProgramsGoOnAsIfNothingHadHappened) {

@@ -48,6 +48,19 @@ class ValuesTest(test_sparkplug.SparkplugCase):
                           self.run_vplc("read", self.plant, "line", "Label").stdout)
 
 
+class Windows1252Test(test_sparkplug.SparkplugCase):
+    def test_text_is_written_and_published_in_the_controllers_encoding(self):
+        self.plant.write_text(self.plant.read_text().replace(
+            'period = "50ms"', 'period = "50ms"\nstrings = "windows-1252"'))
+        self.attach()
+        self.up()
+        self.wait_for_data()
+        self.run_vplc("write", self.plant, "line", "Label", "Käse")
+        self.wait_for_tag("Label", value="Käse")
+        self.command("Label", "Tür €", string_value="Tür €")
+        self.assertIn("'T$FCr $80'", self.run_vplc("read", self.plant, "line", "Label").stdout)
+
+
 class RebirthTest(test_sparkplug.SparkplugCase):
     more_keys = CONTROLLER.format("slow", "1s")
 

@@ -1,8 +1,8 @@
 // The rare values for which CODESYS was recorded to differ from the standard. A revision with the
 // rules of 0.7 keeps the results that it had.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
+#include "base/error.hpp"
 #include "st/machine.hpp"
 #include "st/syntax/source.hpp"
 
@@ -255,12 +255,49 @@ TEST(CodesysText, HasTheBytesThatTheProjectsOptionGives) {
             R"('a$E8$AE' "a$00E8$00AE")");
 }
 
-TEST(KnownBugCodesysText, ThatIsWrittenEqualsTheSameLiteral) {
-  Machine machine(program_of("s : STRING; same : BOOL;", "same := s = 'Tür';"),
-                  codesys(kNewestLevel, Strings::windows_1252));
-  machine.set("s", "'Tür'");
-  ASSERT_EQ(machine.scan(), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("same"), "TRUE"), "FALSE");
+TEST(CodesysText, ThatIsWrittenEqualsTheSameLiteral) {
+  for (const Tool tool : {Tool::codesys, Tool::unknown}) {
+    Machine machine(program_of("s : STRING(4); same : BOOL;", "same := s = 'Tür€';"),
+                    {.dialect = {.tool = tool, .strings = Strings::windows_1252}});
+    for (const char* text : {"'Tür€'", "Tür€", "'T$FCr€'", "'T$FCr$80'"}) {
+      SCOPED_TRACE(text);
+      machine.set("s", text);
+      ASSERT_EQ(machine.scan(), "");
+      EXPECT_EQ(machine.get_all("s same"), "'T$FCr$80' TRUE");
+    }
+  }
+}
+
+constexpr std::string_view kTexts =
+    "TYPE Texts : STRUCT s : ARRAY[1..2] OF STRING; w : WSTRING; c : CHAR; END_STRUCT END_TYPE "
+    "PROGRAM P VAR t : Texts; END_VAR END_PROGRAM";
+
+TEST(CodesysText, ThatIsWrittenIsConvertedInEachStringAndOnlyForWindows1252) {
+  const auto written = [](const CompileOptions& options) {
+    Machine machine(std::string(kTexts), options);
+    machine.set("t", "(s := ['ä$E4', ''], w := \"计\")");
+    machine.set("t.s[2]", "ö");
+    return machine.get_all("t.s t.w");
+  };
+  EXPECT_EQ(written(codesys(kNewestLevel, Strings::windows_1252)), R"(['$E4$E4', '$F6'] "$8BA1")");
+  for (const CompileOptions& other :
+       {codesys(kNewestLevel, Strings::utf8), codesys(), codesys(Level::k0_7)})
+    EXPECT_EQ(written(other), R"(['$C3$A4$E4', '$C3$B6'] "$8BA1")");
+}
+
+TEST(CodesysText, ThatWindows1252CannotHoldIsNotWritten) {
+  Machine machine(std::string(kTexts), codesys(kNewestLevel, Strings::windows_1252));
+  machine.set("t.c", "'€'");
+  EXPECT_EQ(machine.get("t.c"), "'$80'");
+  for (const auto& [text, cause] : {std::pair{"'a计'", "lacks the character '计'"},
+                                    {"Tu\u0308r", "lacks the character '\u0308'"},
+                                    {"T\xFCr", "not UTF-8"}}) {
+    EXPECT_THAT([&] { machine.set("t.s[1]", text); },
+                testing::ThrowsMessage<InputError>(HasSubstr(cause)));
+  }
+  EXPECT_THAT(errors_of(program_of("s : STRING;", "s := 'Tu\u0308r';"),
+                        codesys(kNewestLevel, Strings::windows_1252)),
+              HasSubstr("saved apart from its letter"));
 }
 
 TEST(CodesysText, NeedsThatOptionOnlyWhereItMatters) {

@@ -95,6 +95,9 @@ TEST_F(Exposing, RegistersTakeOnlyWhatFitsInTheStatedOrder) {
 
 TEST(Literal, TextIsQuotedForItsType) {
   EXPECT_EQ(literal_of("it's $5", "STRING"), "'it$27s $245'");
+  EXPECT_EQ(literal_of("Tür", "STRING"), "'Tür'");
+  EXPECT_EQ(literal_of("Tür", "STRING", true), "'T$FCr'");
+  EXPECT_EQ(literal_of("T\xFCr", "STRING"), "'T$FCr'");
   EXPECT_EQ(literal_of("\u20ac", "WSTRING"), "\"$20AC\"");
   EXPECT_EQ(literal_of("D#2027-01-05", "DATE"), "D#2027-01-05");
 }

@@ -63,7 +63,9 @@ std::string describe_sources(const Sources& from, const Sources& to) {
 std::string describe_rules(const st::Program& from, const st::Program& to) {
   const Level before = st::origin_of(from).options.dialect.rules;
   const Level after = st::origin_of(to).options.dialect.rules;
-  if (before == after || from.fingerprint() == to.fingerprint()) return "";
+  if (before == after) return "";
+  if (from.fingerprint() == to.fingerprint())
+    return fmt::format("  the same program, now under the rules of {}\n", name_of(after));
   std::string text = fmt::format("  compiled by the rules of {}, and no longer by those of {}\n",
                                  name_of(after), name_of(before));
   for (std::string_view line : (after > before ? to : from).changes()) {

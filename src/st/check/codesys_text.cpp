@@ -27,8 +27,10 @@ bool leaves_ascii(const Expression& constant) {
 Expression Checker::string_literal(const syntax::Expression& source) {
   const bool depends = has_codesys_corners(source.position);
   const std::uint32_t width = source.text.front() == '"' ? 2 : 1;
+  // Written text is in Windows-1252 for the whole program, so the literals of all its files are.
+  const bool is_covered = depends || dialect_.strings == Strings::windows_1252;
   const std::string bytes =
-      read_string(source.text, source.position, depends ? dialect_.strings : Strings::unstated);
+      read_string(source.text, source.position, is_covered ? dialect_.strings : Strings::unstated);
   const Type& type = string_type(width, bytes.size() / width);
   Bytes stored(type.size);
   store(type, {.bytes = bytes}, stored);

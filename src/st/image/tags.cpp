@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,6 +13,7 @@
 #include "st/front/text/parser.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/image/variables.hpp"
+#include "st/syntax/unicode.hpp"
 
 namespace vplc::st {
 namespace {
@@ -187,10 +189,29 @@ class PathFinder {
   Checker checker_;
 };
 
+/// The bytes that the tag's program has for this text. ASCII, and so an escape, stays as it is.
+std::string encoded(const Tag& tag, std::string_view text) {
+  if (tag.strings != Strings::windows_1252) return std::string(text);
+  const auto [bytes, rest] = to_windows_1252(text);
+  if (rest.empty()) return bytes;
+  if (!to_utf16(rest)) throw InputError(tag.name + ": this text is not UTF-8");
+  throw InputError(fmt::format(
+      "{}: the controller's strings are in Windows-1252, which lacks the character '{}'", tag.name,
+      first_character(rest)));
+}
+
+/// Does so for each STRING literal. `texts` keeps what the value then points to.
+void encode(const Tag& tag, syntax::Expression& value, std::deque<std::string>& texts) {
+  if (value.form == Form::string && value.text.front() == '\'')
+    value.text = texts.emplace_back(encoded(tag, value.text));
+  for (syntax::Expression& operand : value.operands) encode(tag, operand, texts);
+}
+
 /// What a person may type for a single value besides a literal.
-std::optional<Constant> plain_value(const Type& type, std::string_view text) {
+std::optional<Constant> plain_value(const Tag& tag, std::string_view text) {
+  const Type& type = *tag.type;
   if (type.is(Kind::string) && type.character_size() == 1 && !text.starts_with('\'')) {
-    return Constant{.bytes = std::string(text)};
+    return Constant{.bytes = encoded(tag, text)};
   }
   if (type.is_real()) {
     const std::optional<double> real = type.size == 4
@@ -231,14 +252,16 @@ enum class CutText : std::uint8_t { take, refuse };
 void write_text(const Tag& tag, std::string_view text, std::initializer_list<ByteSpan> targets,
                 OtherConstants constants, CutText cut) {
   const Type& type = *tag.type;
-  std::optional<Constant> value = plain_value(type, text);
+  std::optional<Constant> value = plain_value(tag, text);
   if (!value) {
-    const auto write = [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
+    const auto write = [&](syntax::Expression parsed, Diagnostics& diagnostics) {
       // A spreadsheet's (5) or 2024-01-05 must not pass as arithmetic.
       const bool bracketed = text.find('(') != std::string_view::npos && type.is_number();
       if (bracketed || parsed.form == Form::binary || parsed.form == Form::call) {
         fail({}, "'{:.40}' is not a single value of type {}", text, type.name);
       }
+      std::deque<std::string> texts;
+      encode(tag, parsed, texts);
       if (cut == CutText::refuse) require_uncut(tag, parsed);
       Module names;
       for (const double special : {HUGE_VAL, std::nan("")}) {

@@ -55,6 +55,7 @@ Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
   tag.retained = (owner.retained && !variable.non_retain) || variable.retained;
   tag.has_address = is_located || owner.has_address;
   tag.renewed = variable.renewed;
+  tag.strings = owner.strings;
   tag.constant = owner.constant || variable.constant;
   tag.writable = owner.writable && !variable.constant &&
                  !(is_located && variable.location.area == Area::input);

@@ -151,6 +151,24 @@ char16_t read_escape(std::string_view& rest, std::size_t hex_digits, Position po
   return code;
 }
 
+/// As in CODESYS, each unit of UTF-16 that has no byte there becomes '?'.
+std::string literal_in_windows_1252(std::string_view utf8, Position position) {
+  std::string bytes;
+  while (true) {
+    const auto [part, rest] = to_windows_1252(utf8);
+    bytes += part;
+    if (rest.empty()) return bytes;
+    const std::string_view lacking = first_character(rest);
+    if (lacking >= "\u0300" && lacking <= "\u036F") {
+      fail(position,
+           "this text has an accent that is saved apart from its letter, which Windows-1252 cannot "
+           "hold; type that letter again");
+    }
+    bytes += lacking.size() == 4 ? "??" : "?";
+    utf8 = rest.substr(lacking.size());
+  }
+}
+
 }  // namespace
 
 const TimePrefix* find_time_prefix(std::string_view prefix) {
@@ -224,13 +242,14 @@ std::string read_string(std::string_view quoted, Position position, Strings stri
     if (!units)
       fail(position, "this {} is not UTF-8; save the file as UTF-8", wide ? "WSTRING" : "STRING");
     bytes += wide                               ? *units
-             : strings == Strings::windows_1252 ? to_windows_1252(*units)
+             : strings == Strings::windows_1252 ? literal_in_windows_1252(plain, position)
                                                 : std::string(plain);
     if (rest.empty()) break;
     rest.remove_prefix(1);
     const char16_t code = read_escape(rest, wide ? 4 : 2, position);
     const auto low = static_cast<char>(code & 0xFFU);
-    bytes += !wide && strings == Strings::utf8 ? windows_1252_as_utf8(low) : std::string(1, low);
+    bytes +=
+        !wide && strings == Strings::utf8 ? windows_1252_as_utf8({&low, 1}) : std::string(1, low);
     if (wide) bytes += static_cast<char>(code >> 8U);
   }
   if (bytes.size() / (wide ? 2 : 1) > kMaxStringLength) {
