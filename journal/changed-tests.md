@@ -655,3 +655,11 @@ A model tester read these changes. The test of upgrades with a stop is gone, and
 | Two plants in `direct_devices_test` gain an `own_watchdog` | As strict. The new warning has a test of its own |
 | The expected failure of a standby with no inputs became `NoInputs` | Stricter. It closes both other hosts' ports, since a sound third now steps in |
 | `Lease.AHostThatLosesFewPacketsSeldomStopsTheLine` | Stricter, but it passes because the simulator's driver was changed to imitate the fix. Only `lost_answer_test` tries the real one |
+
+## Changed with CI's phases, and not yet read by another
+
+| Test | Change |
+|---|---|
+| `test_a_network_that_drops_multicast_trips_nothing_and_is_named_until_it_is_mended` | It judges the alarm that it waited for. It used to ask again, and failed once when a copy had moved in between |
+| `test_every_route_is_described_and_answers_as_described` | It makes the new call `shutdown` last |
+| Python modules with the sanitizers | CI runs only those of `tests/sanitized.txt`. See [CI in phases](ci-in-phases.md) |

@@ -21,3 +21,5 @@ No limit of a test was changed, and no repeat was added. The list of models had 
 ## Where the time goes
 
 A cold build takes 104 CPU-minutes, and most of that is the standard library's templates in each file. A precompiled header of the standard library saved about 1.1 s of 6 s a file, and with the JSON library in it nothing: gcc instantiates its templates again in every file. It was not kept.
+
+Beside other work, and with a warm compiler cache, lint took 299 to 386 s, the tests 657 s, and the upgrade from 0.7.0 136 s. So the whole run still misses 20 minutes. Lint is the cheapest to shorten: clang-tidy checks 88 files again alone, since their batches fail.

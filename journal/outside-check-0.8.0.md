@@ -84,3 +84,15 @@ It missed a device that went back and a panel's mixed scan. Both checks are off 
 
 Periods under 40 ms, large plants, EtherNet/IP, OPC UA, wrong calendars, two disks that go back, Stop buttons, and presses for slow tasks.
 An MQTT press has no answer, so the check shows only that none was doubled, left on or parted from its value.
+
+## The earlier testers' scripts
+
+Of 442 scripts, 387 passed on 145b84b2 in one run, on an overloaded machine. Of the other 55:
+
+| Scripts | Result |
+|---|---|
+| 14 of OPC UA | They lacked their client, and passed once they had it |
+| 3 | They passed when run again on a calmer machine: `flood_of_writes_defeats_distant_stop`, `abandoned_start_undoes_later_stop` and `protected_though_standby_gets_no_adapter_inputs`. The last shows its bug on 0.7.0 |
+| 3 of rings | They no longer set up, since `vplc check` refuses their rings |
+| 5 | They need a build of 0.5.0, and were not run |
+| The rest | They show open bugs or do not set up. Four of them were tried on 0.7.0 too, and ended alike. The others were not compared |

@@ -292,7 +292,7 @@ TEST(CodesysText, ThatWindows1252CannotHoldIsNotWritten) {
   for (const auto& [text, cause] : {std::pair{"'a计'", "lacks the character '计'"},
                                     {"Tu\u0308r", "lacks the character '\u0308'"},
                                     {"T\xFCr", "not UTF-8"}}) {
-    EXPECT_THAT([&] { machine.set("t.s[1]", text); },
+    EXPECT_THAT(([&, given = text] { machine.set("t.s[1]", given); }),
                 testing::ThrowsMessage<InputError>(HasSubstr(cause)));
   }
   EXPECT_THAT(errors_of(program_of("s : STRING;", "s := 'Tu\u0308r';"),
