@@ -54,4 +54,18 @@ A model tester looked for a fix in each case, by reading. It built none.
 The second case showed on real processes. The devices' cable lost 3% of its packets, and each mock held 3% of its writes for up to 90 ms, at a period of 40 ms. No host had a fault, but the controller moved 8 to 36 times a minute.
 An old output followed a newer one 6 times in three minutes, and twice in two with 0.7.0. Each was across a move, and none came from [asking anew](lost-answers.md). The manual now also assumes that a device keeps the order across its connections.
 
-In the manual's table, the row on an adapter's outputs has no argument here, and [two untried fixes](evidence-from-devices.md#an-adapters-outputs). The row on rebooted couplers was not tried. Those on disks and resumes belong to other entries.
+## The two arguments that were no proofs
+
+**A request that is held up.** It takes three cases.
+
+| The primary | Can a fix exist? |
+|---|---|
+| Dies | No, as above |
+| Moves since the device is silent and its own tests fail | No. In one history its cable is cut and the write is lost, so the successor must write within three periods. In the other the device holds the write for longer, and the cable is cut or loses the tests. No answer reaches any host in either before then. An acknowledgement by TCP changes nothing, since the answer may be lost behind it |
+| Is drained, or gives the controller back | Yes. It could keep its connection after its last write, and the successor could wait for its word that this is answered. That is not built |
+
+The moves under 3% of loss were of the second kind and, for each of those, a return of the third. So up to half of those six old outputs were avoidable. All needed a device that carries out a write after a later one from another connection, which the manual rules out.
+
+**A pulse during a death.** A proof holds only for a device that one host at a time may read: one whose watchdog any request feeds, or an adapter with unicast inputs. For all others it is a missing feature, and the loss is told by status bit 4.
+
+In the manual's table, the rows on an adapter's outputs and inputs have [their arguments](evidence-from-devices.md#an-adapters-outputs) elsewhere. The row on rebooted couplers was not tried. Those on disks and resumes belong to other entries.

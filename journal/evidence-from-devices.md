@@ -16,6 +16,7 @@ Five answers were given for want of bad news, or an alarm for want of good news.
 
 A firewall that lets in only the adapters would fail every knock on a line that works. So silence counts only while the primary has been answering some host's knocks for a second. With such a firewall on all hosts, the port stays untested.
 A host that missed the announcement of a move would knock at the old primary for up to a minute, so an unanswered knock also asks by ARP.
+The answer comes from the port that the adapters send from. From the port that was knocked at, it [passed a stateful firewall](bugs/knock-passes-a-stateful-firewall.md) as a reply.
 With `originator = "host"` nothing is tested, since every takeover trips the adapters anyway.
 
 ## An adapter's outputs
@@ -25,22 +26,34 @@ With `originator = "host"` nothing is tested, since every takeover trips the ada
 | Option | Why not, or why |
 |---|---|
 | Keep every new connection out of service for 12.5 s | Each start and each trip would cost that, where ten periods do now |
-| Read the Identity object's status, or the output assembly | Untried. With no hardware to try, a device that reports it wrongly would stop a sound line |
+| Send one packet, fall silent, and see the short timeout come | It works with any adapter, but each start would fault it, and some drives latch that |
+| Read the output assembly back | It shows nothing while the outputs equal the fault values, so the program would have to run first |
+| The Identity object's status, by ListIdentity | Chosen. Every adapter must answer that, with no session. It is asked before the first packet and after, and only a change to "run" counts |
 | A configured echo word | Untried. It would prove the inputs' age too, but needs a device that echoes, and a program can do it today |
-| An alarm after a timeout, and no service after a connection that ended just when a starved one would | Chosen. The program runs blind for 10 s once, under an alarm |
+| An alarm after a timeout, and no service after a connection that ended just when a starved one would | Kept for an adapter whose status cannot tell. The program runs blind for 10 s once, under an alarm |
 
-The first connection of a run has no alarm, since every start would have one.
+By its source, OpENer's status is 0 until its first packet, and then stays at "run" for good. So any status but "run" keeps an adapter out, and a "run" that was there before proves nothing.
+An adapter whose status never turns costs a start 12.5 s. It is not kept out after a trip, where ten periods would become as long. A successor inherits the alarm with the connection, and opens a new one to an adapter that is out of service.
+An adapter that a deploy adds gets only idle packets until it is driven, so it can have the alarm, but is not kept out.
+On a proven connection, lost outputs still show only when the adapter times out. Asking all the time would not help, since the status stays at "run" until then.
 A model tester pulled a cable for 1 s, 9 s after a connection had opened. That passed for starving, and the line stood for 13 s where 0.7.0 took 0.7 s. So an adapter now counts as starved only if it takes its next connection within half a second.
 
 ## The age of an adapter's inputs
 
-**This was built and then reverted,** since it [stopped a sound adapter](bugs/slow-adapter-with-no-tcp-trips.md). `unfinished/late-adapter-inputs.patch` has the code and its tests.
-
 A queue that grew let the program run on inputs that were 3.2 s old, under a `watchdog` of 0.3 s. Their numbers show that they have fallen behind, but those of an adapter whose timer is slow do too.
-The answer to a TCP handshake waits in the same queue, or in one of lower priority. So a quick answer, even a refusal, clears the lag, and otherwise the inputs are dated by it. In the same experiment the oldest were then 0.6 s old.
 
-The first 200 ms of lag are not counted. At a period of 2 ms a sound adapter would otherwise have 12 ms for a handshake, and one lost packet would trip it.
-Learning each adapter's true interval would spare a slow one its handshakes, at most one in a quarter of `watchdog` and 50 ms. It was not built, since one stall would teach too long an interval, and hide a queue from then on.
+| Option | Why not, or why |
+|---|---|
+| Date them by their numbers, unless a TCP handshake is answered quickly | Built and reverted. It took a missing answer for a queue, and so [stopped a sound adapter](bugs/slow-adapter-with-no-tcp-trips.md) |
+| Learn each adapter's true interval | One stall would teach too long an interval, and hide a queue from then on |
+| Count only handshakes that are answered late | TCP's repeat of a lost one looks like a delay of a second |
+| Count only pings that are answered late | Chosen. A ping carries its own time, needs no connection, and has the inputs' DSCP |
+
+The wrong guess had been that waiting for a late answer notices a queue late. The answer travels in the queue with the inputs, so it arrives just when inputs of its age do. The age is the least of the lag by the numbers and the last two answers' delays.
+The first 100 ms are not counted, for an adapter that is slow over pings. A delay that is there from the start shows in the quickest of the three round trips that open a connection, with no ping.
+
+**For a second reader.** With no answer to any ping, a queue that grows by 2% and a timer that is 2% slow give the host the same packets at the same times. The second must not trip, so the first does not.
+The manual therefore assumes that pings are answered. A false trip needs a slow timer, and pings that take over `watchdog` and 100 ms for as long as that timer needs to lose as much.
 
 ## Rebooted couplers
 

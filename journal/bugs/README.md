@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 78
+## Open: 76
 
 ### Access
 
@@ -33,11 +33,9 @@
 
 ### Devices and fields
 
-- [Nothing proves an adapter's outputs, or the age of its inputs](adapters-outputs-are-unproven.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
-- [A stateful firewall passes the test of UDP port 2222](knock-passes-a-stateful-firewall.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
@@ -128,7 +126,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 731
+## Closed: 733
 
 ### Access
 
@@ -439,6 +437,7 @@
 
 ### Devices and fields
 
+- [Nothing proves an adapter's outputs, or the age of its inputs](adapters-outputs-are-unproven.md)
 - [A busy port 2222 trips another controller's devices](busy-port-stalls-other-devices.md)
 - [Two changes of primary in a row trip a device](changes-of-primary-use-up-a-watchdog.md)
 - [A forward step of a field's clock tripped couplers](clock-step-trips-couplers.md)
@@ -469,6 +468,7 @@
 - [An adapter that holds its outputs is called safe on a new connection](holding-adapter-is-called-safe.md)
 - [A device that is added or removed never tries its second address](joining-device-keeps-its-first-address.md)
 - [A field with an empty folder unlocked `stay_safe` couplers](kb6-empty-field-folder-unlocks.md)
+- [A stateful firewall passes the test of UDP port 2222](knock-passes-a-stateful-firewall.md)
 - [A late or repeated reset releases a later lock of a device](late-reset-releases-a-device.md)
 - [A device that its field had left got no `setup` and no `safe`](left-device-is-neglected.md)
 - [A leftover learner left a cleanly stopped controller `lost`](leftover-learner-hides-clean-stop.md)

@@ -37,6 +37,7 @@ inline int connect_to(const os::Descriptor& socket, Address peer) {
 struct Arrival {
   std::uint32_t sender = 0;
   ByteView bytes;
+  std::uint16_t port = 0;
 };
 
 /// The next datagram, or as much of it as has room.
@@ -46,7 +47,7 @@ inline std::optional<Arrival> receive_from(const os::Descriptor& socket, ByteSpa
   const ssize_t size = recvfrom(socket.get(), room.data(), room.size(), 0,
                                 reinterpret_cast<sockaddr*>(&name), &length);
   if (size < 0) return std::nullopt;
-  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size)};
+  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size), ntohs(name.sin_port)};
 }
 
 }  // namespace vplc::device

@@ -41,6 +41,21 @@ TEST(EnipMessages, OutputsGoToThePortThatTheAdapterNames) {
   EXPECT_EQ(read_reply(whole, 9).grant.output_port, 2200);
 }
 
+TEST(EnipMessages, OnlyAWholeIdentityHasAStatus) {
+  Bytes whole(58);
+  whole[0] = 0x63;
+  whole[2] = 34;
+  whole[26] = 0x0C;
+  whole[56] = 0x71;
+  EXPECT_EQ(read_identity(whole), Identity::does_not_run);
+  whole[56] = 0x65;
+  EXPECT_EQ(read_identity(whole), Identity::runs);
+  whole.pop_back();
+  EXPECT_EQ(read_identity(whole), Identity::incomplete);
+  --whole[2];
+  EXPECT_EQ(read_identity(whole), Identity::malformed);
+}
+
 TEST(EnipMessages, OnlyItsOwnConnectionIsADuplicate) {
   const Reply owned = read_reply(in_session({0xD4, 0, 1, 1, 6, 1}), 9);
   EXPECT_EQ(owned.cause, "another controller owns its outputs (status 0x01, 0x0106)");

@@ -46,6 +46,7 @@ originator = "{originator}"
 
 class AdapterLine(StockLine):
     originator = ORIGINATOR
+    quirks = ""
 
     def describe_controllers(self):
         return (super().describe_controllers().split("[[controller.device]]")[0]
@@ -62,8 +63,9 @@ class AdapterLine(StockLine):
 
     def start_adapter(self, place):
         self.cabinet.ip(f"address replace {ip_of(place)}/24 dev io")
-        return self.start_device_program(*self.cabinet.enter, "/usr/bin/python3", "-u",
-                                         HERE / "enip_adapter.py", ip_of(place))
+        return self.start_device_program(
+            *self.cabinet.enter, "env", f"ADAPTER_QUIRKS={self.quirks}",
+            "/usr/bin/python3", "-u", HERE / "enip_adapter.py", ip_of(place))
 
     def start_motor(self):
         self.motor, self.motor_events = self.start_adapter(0)

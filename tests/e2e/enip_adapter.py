@@ -3,10 +3,14 @@
 Assembly 150 takes a count and an echo, and assembly 100 gives that count back. Ownership follows
 the rules seen in OpENer. The end of a connection makes the count 0. It takes outputs from the cable
 itself, to know which machine sent them. SIGUSR1 has the first adapter send five bad packets.
+
+$ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
+sends inputs a fifth late, and "port-2222" sends them from that port.
 """
 
 import asyncio
 import json
+import os
 import random
 import signal
 import socket
@@ -17,6 +21,7 @@ import time
 ASSEMBLIES = bytes.fromhex("20 04 24 97 2C 96 2C 64")
 KEY = struct.pack("<BBHHHBB", 0x34, 4, 65000, 12, 7, 0x82, 1)
 POISON = 0xFFFFFFFF
+QUIRKS = os.environ.get("ADAPTER_QUIRKS", "").split()
 
 
 def inputs(connection_id, number, count):
@@ -31,6 +36,8 @@ class Adapter:
         self.jam_in_scan = None
         self.port.bind((ip, 2222))
         self.sender.bind((ip, 0))
+        if "port-2222" in QUIRKS:
+            self.sender = self.port
         self.sender.setblocking(False)
 
     def log(self, event, **facts):
@@ -53,11 +60,12 @@ class Adapter:
                                   (self.owner, 0x106)):
             if is_wrong:
                 return struct.pack(f"<BB{len(status)}H8s2x", 1, len(status), *status, triad)
-        self.owner, self.taken, self.sent = (peer, triad), None, 2**32 - 50
+        self.owner, self.taken, self.sent, self.runs = (peer, triad), None, 2**32 - 50, False
         self.input_id, self.output_id = input_id, random.getrandbits(32)
         self.timeout = (4 << multiplier) * rpi / 1e6
         self.ends_at = time.monotonic() + max(self.timeout, 10)
-        self.producer = asyncio.create_task(self.produce(rpi / 1e6))
+        self.producer = asyncio.create_task(
+            self.produce(rpi / 1e6 * (1.2 if "slow-timer" in QUIRKS else 1)))
         self.log("opened", originator=peer, config=list(path[10:]), timeout=self.timeout)
         return struct.pack("<2xII8sII2x", self.output_id, input_id, triad, rpi, rpi)
 
@@ -90,7 +98,7 @@ class Adapter:
             return
         if self.taken is not None and number <= self.taken:
             return self.log("ignored", writer=writer)
-        self.taken, self.count = number, count if runs else 0
+        self.taken, self.count, self.runs = number, count if runs else 0, runs
         self.ends_at = time.monotonic() + self.timeout
         if self.last != (self.count, writer):
             self.last = self.count, writer
@@ -109,11 +117,18 @@ class Adapter:
         with socket.socket(type=socket.SOCK_DGRAM) as stranger:
             stranger.sendto(good, to)
 
+    def identity(self):
+        status = 0x30 if not self.owner else 0x61 if self.runs else 0x71
+        item = struct.pack("<H16xHHHBBHI5pB", 1, 65000, 12, 7, 2, 1, status, 1, b"mock", 3)
+        return struct.pack("<HHH", 1, 0x0C, len(item)) + item
+
     async def serve(self, reader, writer):
         try:
             while True:
                 command, size, context = struct.unpack("<HH8x12s", await reader.readexactly(24))
                 data = await reader.readexactly(size)
+                if command == 0x63 and "no-status" not in QUIRKS:
+                    data = self.identity()
                 if command == 0x6F:
                     service = {0x54: self.open, 0x4E: self.close}[data[16]]
                     answer = service(data[22:], writer.get_extra_info("peername")[0])

@@ -1,7 +1,5 @@
 """Open bugs of stock devices whose controller changes hosts."""
 
-import subprocess
-
 from adapter_line import AdapterLine
 from fussy_line import FussyLine
 from known_bug import known_bug
@@ -38,19 +36,3 @@ class OwnAddress(AdapterLine):
 
     def test_a_drain_trips_nothing(self):
         assert_a_drain_trips(self, "hosts-own-address-trips-adapters")
-
-
-class Firewall(AdapterLine):
-    def drop_io_packets(self, host, hook):
-        subprocess.run([*self.machines[host].enter, "nft", "table ip wall { chain wall {",
-                        f"type filter hook {hook} priority 0; udp dport 2222 drop;", "}; }"],
-                       check=True)
-
-    def test_an_adapter_that_gets_no_outputs_is_noticed(self):
-        self.reset_motor()
-        for host in self.machines:
-            self.drop_io_packets(host, "output")
-        goal = self.read("line", "Scans") + 60
-        self.wait_for(lambda: self.read("line", "Scans") > goal, "more scans")
-        with known_bug("adapters-outputs-are-unproven", "None"):
-            self.assertIsNotNone(self.status_of("line").get("silent_couplers"))

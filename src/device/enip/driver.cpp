@@ -19,9 +19,6 @@ constexpr Duration kReopenAfter = 200ms;
 constexpr Duration kPatienceForFirstInputs = 2s;
 /// An adapter waits at least so long for a connection's first packet.
 constexpr Duration kFirstTimeout = 10s;
-/// One that only lacks outputs takes a new connection at once. One that has been off or unplugged
-/// takes longer than this.
-constexpr Duration kQuickestReturn = 500ms;
 constexpr int kReadingsToReturn = 3;
 /// One may be lost.
 constexpr int kSafePackets = 2;
@@ -31,6 +28,7 @@ constexpr int kInputsPerWatchdog = 3;
 /// A flood must leave time for the thread's other devices.
 constexpr int kMostPacketsAtOnce = 64;
 constexpr std::size_t kRoomForPacket = 600;
+constexpr const char* kQueued = "its inputs wait in a queue on their way";
 
 }  // namespace
 
@@ -50,6 +48,7 @@ device::Memory Driver::memory() const {
   if (!link_) return std::bit_cast<device::Memory>(inherited_);
   Legacy legacy = static_cast<const Legacy&>(*link_);
   legacy.scan = orders_.number;
+  legacy.is_unproven = proof_.is_proven() ? 0 : 1;
   return std::bit_cast<device::Memory>(legacy);
 }
 
@@ -65,7 +64,7 @@ void Driver::leave() {
 }
 
 Instant Driver::next_packet_at() const {
-  if (!writes() && link_->has_run) return kNever;
+  if ((!writes() && link_->has_run) || proof_.holds_packets()) return kNever;
   return is_hurried_ ? link_->send_at - terms_.rpi : link_->send_at;
 }
 
@@ -74,6 +73,7 @@ void Driver::await(device::Waits& waits) const {
   if (link_) waits.add(link_->socket.get(), POLLIN);
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
+  proof_.await(waits);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
 }
@@ -97,16 +97,12 @@ void Driver::work(device::Waits& waits, Instant now) {
   }
   if (!link_) return;
   if (now >= link_->fails_at) {
-    if (link_->knows_input_number && !safe_.empty()) {
-      const bool has_starved =
-          link_->starves_from <= silent_since_ && silent_since_ < link_->proven_at;
-      doubt_ = std::max(doubt_, has_starved ? Doubt::starved : Doubt::timed_out);
-      timed_out_at_ = now;
-    }
+    if (link_->knows_input_number) proof_.note_silence(silent_since_, now);
     throw std::runtime_error(link_->knows_input_number
                                  ? "its inputs have stopped"
                                  : "it takes the connection, but no inputs come to UDP port 2222");
   }
+  proof_.step(waits, now);
   if (now >= link_->announce_at) {
     // An announcement can be lost, and so can an adapter. Each wait is twice the last.
     station_->announce(now, now - terms_.rpi / 2);
@@ -116,6 +112,7 @@ void Driver::work(device::Waits& waits, Instant now) {
   if (now < next_packet_at() && (writes() || !is_leaving_)) return;
   if (!is_leaving_ || (writes() && link_->safe_packets < kSafePackets)) return send(now);
   link_.reset();
+  proof_.end();
   session_.emplace(filters_, adapter_, station_->ip(), terms_, Session::Goal::close, now);
 }
 
@@ -137,7 +134,9 @@ void Driver::begin(device::Waits& waits, Instant now) {
   if (inherited_.own_ip != station_->ip())
     throw std::runtime_error(
         "its connection is another host's, since its 'originator' is \"host\"");
-  link_up(inherited_, watchdog_, now);
+  link_up(inherited_, watchdog_, Duration(), now);
+  link_->lag.inherit(watchdog_ + Lag::kSlack, now);
+  proof_.inherit(inherited_.is_unproven == 0, first_timeout(), now);
   inherited_ = {};
   link_->knows_input_number = link_->has_run = link_->has_had_inputs = true;
   link_->clear_from = kNever;
@@ -149,6 +148,7 @@ void Driver::begin(device::Waits& waits, Instant now) {
 void Driver::follow_session(device::Waits& waits, Instant now) {
   const Reply reply = session_->step(waits, now, lease_);
   if (reply.kind == Reply::incomplete) return;
+  const Duration delay = session_->quickest();
   session_.reset();
   silent_since_ = kNever;
   if (reply.kind == Reply::closed) return;
@@ -167,11 +167,10 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
   }
   link_up({station_->ip(), output_id, input_id, static_cast<std::uint32_t>(input_interval / 1us),
            static_cast<std::uint32_t>(output_interval / 1us), port},
-          std::max(watchdog_, kPatienceForFirstInputs), now);
+          std::max(watchdog_, kPatienceForFirstInputs), delay, now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
-  link_->starves_from = now + first_timeout() * 3 / 4;
   reading_.is_reopened = true;
-  if (now - kQuickestReturn > timed_out_at_) doubt_ = std::min(doubt_, Doubt::timed_out);
+  if (!safe_.empty()) proof_.begin(first_timeout(), now);
 }
 
 Duration Driver::first_timeout() const {
@@ -182,9 +181,14 @@ Duration Driver::granted_timeout() const {
   return terms_.timeout() / terms_.rpi * link_->output_interval_us * 1us;
 }
 
-void Driver::link_up(const Legacy& legacy, Duration patience, Instant now) {
-  link_ = Link{legacy, station_->open(), now, now + patience, now, now};
-  link_->proven_at = now + first_timeout() * 5 / 4;
+void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now) {
+  link_ = Link{legacy,
+               station_->open(),
+               now,
+               now + patience,
+               now,
+               now,
+               Lag(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
   silent_since_ = now + legacy.input_interval_us * 1us;
 }
@@ -202,6 +206,7 @@ void Driver::receive(Instant now) {
         (!link_->knows_input_number ||
          (static_cast<std::int32_t>(inputs->number - link_->input_number) > 0 &&
           now - link_->emptied_at < watchdog_))) {
+      station_->note_port(arrival->port);
       take(*inputs, now);
     } else {
       ++dropped_;
@@ -211,6 +216,7 @@ void Driver::receive(Instant now) {
 
 void Driver::take(const Inputs& inputs, Instant now) {
   const Duration interval = link_->input_interval_us * 1us;
+  link_->lag.note(inputs.number - link_->input_number, now);
   link_->input_number = inputs.number;
   link_->knows_input_number = true;
   silent_since_ = now + interval;
@@ -220,31 +226,41 @@ void Driver::take(const Inputs& inputs, Instant now) {
   link_->fails_at = now + watchdog_;
   if (inputs.is_idle) return listener_.on_state("absent: it marks its inputs as idle");
   link_->has_had_inputs = true;
-  bool is_news = link_->readings < kReadingsToReturn && ++link_->readings == kReadingsToReturn;
-  if (link_->emptied_at >= link_->proven_at) {
-    link_->may_hold = 0;
-    is_news = std::exchange(doubt_, Doubt::none) != Doubt::none || is_news;
-  }
-  reading_.steady = link_->readings == kReadingsToReturn && doubt_ != Doubt::starved;
-  reading_.began =
-      std::min(link_->emptied_at, reading_.written == Writing::nothing ? kNever : sent_at_);
+  link_->readings = std::min(link_->readings + 1, kReadingsToReturn);
+  if (proof_.note_inputs(link_->emptied_at)) link_->may_hold = 0;
+  judge_lag(now);
+  // No packet in run mode can prove one that is only read until a deploy has added it.
+  const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
+  reading_.steady = link_->readings == kReadingsToReturn && !link_->is_late &&
+                    (is_only_read || !proof_.keeps_out());
+  reading_.began = std::min({link_->emptied_at, now - link_->lag.excess(),
+                             reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link_->may_be_on();
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
   listener_.on_reading(reading_);
-  if (is_news) tell_of_service();
+  if (link_->readings == kReadingsToReturn) tell_of_service(now);
 }
 
-void Driver::tell_of_service() {
-  if (doubt_ == Doubt::none) return listener_.on_state("in service");
-  const std::string proof = format_duration(first_timeout() * 5 / 4);
-  listener_.on_state(
-      doubt_ == Doubt::starved
-          ? fmt::format("absent: it seems to get no outputs at UDP port 2222. It returns once a "
-                        "connection has lasted {}",
-                        proof)
-          : fmt::format("in ALARM: it is back, but its outputs are unproven until its new "
-                        "connection has lasted {}",
-                        proof));
+void Driver::judge_lag(Instant now) {
+  Lag& lag = link_->lag;
+  std::optional<Ping>& ping = link_->ping;
+  while (const std::optional<Ping::Trip> trip = ping ? ping->receive(now) : std::nullopt)
+    lag.hear(trip->least, trip->most, now);
+  if (lag.take_turn(now)) (ping ? *ping : ping.emplace(adapter_.ip)).send(now);
+  if (!lag.is_suspect()) ping.reset();
+  if (lag.is_outdated(now)) {
+    // A new connection measures the delay anew.
+    if (link_->is_late) throw std::runtime_error(kQueued);
+    lag.forget();
+  }
+  link_->is_late = lag.excess() >= (link_->is_late ? watchdog_ / 2 : watchdog_);
+}
+
+void Driver::tell_of_service(Instant now) {
+  const bool is_well = !link_->is_late && proof_.is_proven();
+  if (std::exchange(link_->is_settled, is_well) && is_well) return;
+  const std::string state = link_->is_late ? std::string("absent: ") + kQueued : proof_.state(now);
+  if (!state.empty()) listener_.on_state(state);
 }
 
 void Driver::send(Instant now) {
@@ -262,6 +278,7 @@ void Driver::send(Instant now) {
       device::name_of({adapter_.ip, static_cast<std::uint16_t>(link_->output_port)});
   if (device::Perishable(packet_, deadline).send(link_->socket, &peer) <= 0 || !writes()) return;
   link_->has_run = true;
+  proof_.note_packet(drives, now);
   link_->safe_packets = drives ? 0 : std::min(link_->safe_packets + 1, kSafePackets);
   reading_.written =
       drives || link_->safe_packets == kSafePackets ? orders_.writing : Writing::nothing;
@@ -283,6 +300,7 @@ void Driver::fail(const std::string& cause, Instant now) {
   if (link_) may_hold_ = link_->may_be_on();
   session_.reset();
   link_.reset();
+  proof_.end();
   // The adapter is free once the old connection has timed out.
   if (was_connected) eager_until_ = now + 2 * terms_.timeout();
   paused_until_ = now + (now < eager_until_ ? std::min(terms_.rpi, kReopenAfter) : kReopenAfter);

@@ -2,6 +2,9 @@
 
 #include "base/io_map.hpp"
 #include "device/driver.hpp"
+#include "device/enip/lag.hpp"
+#include "device/enip/ping.hpp"
+#include "device/enip/proof.hpp"
 #include "device/enip/session.hpp"
 #include "device/enip/station.hpp"
 
@@ -39,7 +42,9 @@ class Driver final : public device::Driver {
     std::uint32_t output_interval_us = 0;
     std::uint16_t output_port = 0;
     /// The adapter may hold an earlier connection's outputs, and have had no packet of this one.
-    std::uint16_t may_hold = 0;
+    std::uint8_t may_hold = 0;
+    /// Release 0.7.0 takes this for `may_hold`, which errs on the safe side.
+    std::uint8_t is_unproven = 0;
     /// Of the last packet each way.
     std::uint32_t output_number = 0;
     std::uint32_t input_number = 0;
@@ -56,32 +61,24 @@ class Driver final : public device::Driver {
     Instant announce_at;
     /// The next packet's turn. New values may take it early.
     Instant send_at;
+    Lag lag;
+    /// While there is cause.
+    std::optional<Ping> ping{};
     bool knows_input_number = false;
     /// It may have had outputs, which an idle packet would drop.
     bool has_run = false;
     /// On whichever host.
     bool has_had_inputs = false;
+    /// Its inputs are too late to count.
+    bool is_late = false;
     int readings = 0;
+    /// All is well, and the listener has been told so.
+    bool is_settled = false;
     int safe_packets = 0;
     /// Inputs that come after this show that the adapter has none of the program's outputs.
     Instant clear_from = Instant::min();
-    /// A connection that lasts until then has had a packet.
-    Instant proven_at = kNever;
-    /// One that this driver has opened, and that falls silent from then until that, may have had
-    /// none.
-    Instant starves_from = kNever;
 
     [[nodiscard]] bool may_be_on() const { return may_hold != 0 || emptied_at < clear_from; }
-  };
-
-  /// Whether outputs reach the adapter. Its first timeout is long, so a new connection runs
-  /// without.
-  enum class Doubt : std::uint8_t {
-    none,
-    /// The last connection fell silent, which it also does for want of outputs.
-    timed_out,
-    /// It did so just when one that has had no packet at all would.
-    starved
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
@@ -92,10 +89,12 @@ class Driver final : public device::Driver {
   void work(device::Waits& waits, Instant now);
   void begin(device::Waits& waits, Instant now);
   void follow_session(device::Waits& waits, Instant now);
-  void link_up(const Legacy& legacy, Duration patience, Instant now);
+  /// Its inputs are known to have that `delay`.
+  void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
   void receive(Instant now);
   void take(const Inputs& inputs, Instant now);
-  void tell_of_service();
+  void judge_lag(Instant now);
+  void tell_of_service(Instant now);
   void send(Instant now);
   void fail(const std::string& cause, Instant now);
 
@@ -122,8 +121,7 @@ class Driver final : public device::Driver {
   /// A connection has ended while the adapter may have had outputs, and its fault action may be to
   /// hold.
   bool may_hold_ = false;
-  Doubt doubt_ = Doubt::none;
-  Instant timed_out_at_ = kNever;
+  Proof proof_{filters_, adapter_};
   bool is_hurried_ = false;
   bool is_leaving_ = false;
   /// Between readings, it has what was last sent.

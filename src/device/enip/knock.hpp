@@ -1,6 +1,7 @@
 // An adapter sends its inputs only to the primary, so nothing else shows whether they would pass
 // another host's firewall. That host therefore knocks at the moving address, from UDP port 2222 to
-// the same, and the primary answers. Each datagram is like one of an adapter's connection.
+// the same, and the primary answers from the port that its adapters send from. So a firewall sees
+// what it would see of an adapter's connection, also if it lets in all that looks like a reply.
 #pragma once
 
 #include "base/time.hpp"
@@ -10,12 +11,12 @@ namespace vplc::enip {
 
 inline constexpr Duration kKnockEvery = std::chrono::milliseconds(250);
 
+bool is_knock(ByteView datagram);
+
 /// The primary's side.
 class Door {
  public:
-  /// Whether that is a knock. It is answered through `socket` while the `lease` lasts.
-  bool hear(const device::Arrival& arrival, const os::Descriptor& socket, Instant lease,
-            Instant now);
+  void answer(const os::Descriptor& socket, std::uint32_t host, Instant now);
   /// Knocks have been answered for so long that a host which has had no answer is to blame. If none
   /// comes in, firewalls may let in adapters alone, and knocks show nothing.
   [[nodiscard]] bool has_answered_lately(Instant now) const;
@@ -28,8 +29,8 @@ class Door {
 /// The other hosts' side.
 class Knocker {
  public:
-  /// `socket` is connected to the moving address, or is closed if none could be made.
-  void knock(os::Descriptor socket, Instant now);
+  /// `socket` hears any port of the moving address `ip`, or is closed if none could be made.
+  void knock(os::Descriptor socket, std::uint32_t ip, Instant now);
   [[nodiscard]] bool is_due(Instant now) const { return now - kKnockEvery / 2 >= knocked_at_; }
   [[nodiscard]] bool was_answered() const { return unanswered_ == 0; }
   /// For about a second.

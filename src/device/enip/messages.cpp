@@ -16,8 +16,10 @@ using Microseconds = std::chrono::microseconds;
 
 constexpr std::size_t kHeaderBytes = 24;
 constexpr std::size_t kLongestReply = 1024;
+constexpr U16 kListIdentity = 0x63;
 constexpr U16 kRegisterSession = 0x65;
 constexpr U16 kSendRrData = 0x6F;
+constexpr U16 kIdentityItem = 0x0C;
 constexpr U16 kConnectedItem = 0xB1;
 constexpr U16 kUnconnectedItem = 0xB2;
 constexpr U16 kOutputAddressItem = 0x8000;
@@ -178,6 +180,31 @@ Reply read_reply(ByteView bytes, U16 serial) {
     reply.grant.output_port = static_cast<U16>(item[2] << 8U | item[3]);
   }
   return reply;
+}
+
+Bytes list_identity() {
+  return encapsulated(kListIdentity, 0, {});
+}
+
+Identity read_identity(ByteView bytes) {
+  if (bytes.size() < kHeaderBytes) return Identity::incomplete;
+  Reader header{bytes};
+  header.expect(kListIdentity);
+  const std::size_t size = kHeaderBytes + header.next<U16>();
+  if (!header.is_sound || size > kLongestReply || size < bytes.size()) return Identity::malformed;
+  if (size > bytes.size()) return Identity::incomplete;
+  Reader body{bytes.subspan(kHeaderBytes)};
+  // The number of items. This one comes first.
+  body.take(sizeof(U16));
+  body.expect(kIdentityItem);
+  // Its length, a version, a socket address, the vendor, type, product and revision.
+  constexpr std::size_t kBeforeStatus = 28;
+  body.take(kBeforeStatus);
+  constexpr U16 kExtendedStatus = 0xF0;
+  constexpr U16 kRuns = 0x60;
+  const bool runs = (body.next<U16>() & kExtendedStatus) == kRuns;
+  if (!body.is_sound) return Identity::malformed;
+  return runs ? Identity::runs : Identity::does_not_run;
 }
 
 void write_outputs(Bytes& packet, const Terms& terms, U32 id, U32 number, bool runs,

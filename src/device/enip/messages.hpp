@@ -9,6 +9,8 @@
 namespace vplc::enip {
 
 inline constexpr std::uint16_t kIoPort = 2222;
+/// DSCP 47, which EtherNet/IP gives to scheduled I/O.
+inline constexpr int kScheduledTraffic = 47 << 2;
 
 /// What a connection is asked for with.
 struct Terms : EnipConnection {
@@ -45,6 +47,13 @@ Bytes forward_open(std::uint32_t session, const Terms& terms, std::uint16_t seri
 Bytes forward_close(std::uint32_t session, const Terms& terms, std::uint16_t serial);
 /// `bytes` are all that has come since the last request.
 Reply read_reply(ByteView bytes, std::uint16_t serial);
+
+/// Whether an adapter says that an I/O connection is in run mode.
+enum class Identity : std::uint8_t { incomplete, malformed, runs, does_not_run };
+
+/// It needs no session.
+Bytes list_identity();
+Identity read_identity(ByteView bytes);
 
 /// Reuses the room of `packet`.
 void write_outputs(Bytes& packet, const Terms& terms, std::uint32_t id, std::uint32_t number,

@@ -20,7 +20,8 @@ Session::Session(device::Filters& filters, Address adapter, std::uint32_t own_ip
       terms_(terms),
       goal_(goal),
       serial_(own_ip ^ own_ip >> 16),
-      give_up_at_(now + kPatienceToConnect) {}
+      give_up_at_(now + kPatienceToConnect),
+      asked_at_(now) {}
 
 void Session::await(device::Waits& waits) const {
   waits.add(connection_.descriptor(), request_.empty() ? POLLIN : POLLOUT);
@@ -46,12 +47,15 @@ Reply Session::step(device::Waits& waits, Instant now, Instant lease) {
   if (!waits.take(connection_.descriptor())) return {};
   if (!request_.empty()) {
     if (connection_.is_made() && connection_.send(request_, lease)) {
+      if (awaited_ == Reply::registered) quickest_ = now - asked_at_;
+      asked_at_ = now;
       request_.clear();
       give_up_at_ = now + kPatience;
     }
     return {};
   }
   Reply reply = receive();
+  quickest_ = std::min(quickest_, now - asked_at_);
   const bool is_in_the_way = reply.is_duplicate && goal_ == Goal::replace;
   if (is_in_the_way || (reply.kind == Reply::registered && goal_ == Goal::close)) {
     if (is_in_the_way) goal_ = Goal::open;

@@ -20,6 +20,8 @@ class Session {
   void await(device::Waits& waits) const;
   /// Reply::incomplete until it has ended.
   Reply step(device::Waits& waits, Instant now, Instant lease);
+  /// The shortest time that the adapter has taken to answer.
+  [[nodiscard]] Duration quickest() const { return quickest_; }
 
  private:
   [[nodiscard]] Reply receive();
@@ -29,6 +31,8 @@ class Session {
   Goal goal_;
   std::uint16_t serial_;
   Instant give_up_at_;
+  Instant asked_at_;
+  Duration quickest_ = Duration::max();
   /// Empty once it has been sent.
   Bytes request_ = register_session();
   Reply::Kind awaited_ = Reply::registered;

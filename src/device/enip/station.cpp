@@ -8,8 +8,6 @@
 namespace vplc::enip {
 namespace {
 
-/// DSCP 47, which EtherNet/IP gives to scheduled I/O.
-constexpr int kScheduledTraffic = 47 << 2;
 constexpr int kMostStraysAtOnce = 16;
 /// More than a knock has.
 constexpr std::size_t kRoomForStray = 8;
@@ -19,11 +17,11 @@ os::Descriptor udp_socket() {
       os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
 }
 
-os::Descriptor io_socket(std::uint32_t ip) {
+os::Descriptor io_socket(std::uint32_t ip, std::uint16_t port = kIoPort) {
   os::Descriptor socket = udp_socket();
   device::set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   device::set_option(socket, IPPROTO_IP, IP_TOS, kScheduledTraffic);
-  device::bind_to(socket, {ip, kIoPort});
+  device::bind_to(socket, {ip, port});
   return socket;
 }
 
@@ -53,20 +51,35 @@ void Station::knock(Instant now) {
     // This host may have missed the word that the address has moved.
     if (moving_ && !knocker_.was_answered()) moving_->seek(own_ip, now + kKnockEvery);
     socket = io_socket(own_ip);
-    os::checked(device::connect_to(socket, {ip_, kIoPort}), "route");
+    os::checked(device::connect_to(socket, {ip_, 0}), "route");
   } catch (const std::system_error&) {
     socket = {};
   }
-  knocker_.knock(std::move(socket), now);
+  knocker_.knock(std::move(socket), ip_, now);
+}
+
+void Station::answer_knock(std::uint32_t host, Instant now) {
+  if (now >= lease_) return;
+  const auto odd =
+      std::ranges::find_if(users_, [](const auto& user) { return user.second != kIoPort; });
+  if (odd == users_.end()) return door_.answer(strays_, host, now);
+  // Another program may have that port here.
+  for (const std::uint16_t port : {odd->second, std::uint16_t{0}}) {
+    try {
+      return door_.answer(io_socket(ip_, port), host, now);
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
 }
 
 Station::User::User(Station& station, std::uint32_t adapter)
-    : station_(station), place_(station.users_.insert(adapter)) {}
+    : station_(station), place_(station.users_.emplace(adapter, kIoPort)) {}
 
 os::Descriptor Station::User::open() const {
   os::Descriptor socket = io_socket(ip());
   // Port 0 matches any, and an adapter may send from any.
-  os::checked(device::connect_to(socket, {*place_, 0}), "route");
+  os::checked(device::connect_to(socket, {place_->first, 0}), "route");
   return socket;
 }
 
@@ -77,7 +90,7 @@ void Station::User::announce(Instant now, Instant unless_since) const {
 }
 
 void Station::User::remind() const {
-  if (station_.moving_) station_.moving_->ask_for(*place_, station_.lease_);
+  if (station_.moving_) station_.moving_->ask_for(place_->first, station_.lease_);
 }
 
 void Station::User::await(device::Waits& waits) const {
@@ -96,9 +109,12 @@ std::uint64_t Station::User::step(device::Waits& waits, Instant lease) const {
     std::array<std::uint8_t, kRoomForStray> room{};
     const std::optional<device::Arrival> stray = device::receive_from(station_.strays_, room);
     if (!stray) break;
-    if (station_.door_.hear(*stray, station_.strays_, station_.lease_, waits.woke_at())) continue;
-    // An adapter's first inputs can overtake its answer to Forward_Open.
-    if (!station_.users_.contains(stray->sender)) ++strangers;
+    if (is_knock(stray->bytes)) {
+      station_.answer_knock(stray->sender, waits.woke_at());
+    } else if (!station_.users_.contains(stray->sender)) {
+      // An adapter's first inputs can overtake its answer to Forward_Open.
+      ++strangers;
+    }
   }
   return strangers;
 }

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "base/address.hpp"
 #include "device/enip/knock.hpp"
@@ -26,6 +25,8 @@ class Station {
     [[nodiscard]] std::uint32_t ip() const { return station_.ip_; }
     /// A socket that gets all of the adapter's packets for this address, and no others.
     [[nodiscard]] os::Descriptor open() const;
+    /// Its adapter sends from there.
+    void note_port(std::uint16_t port) const { place_->second = port; }
     /// Draws a moving address here, unless that has been done since `unless_since`.
     void announce(Instant now, Instant unless_since) const;
     /// The same for its adapter alone, which may ignore announcements.
@@ -36,7 +37,7 @@ class Station {
 
    private:
     Station& station_;
-    std::multiset<std::uint32_t>::iterator place_;
+    std::multimap<std::uint32_t, std::uint16_t>::iterator place_;
   };
 
   /// The address moves if there is a `route`.
@@ -48,12 +49,14 @@ class Station {
   [[nodiscard]] const Door& door() const { return door_; }
 
  private:
+  void answer_knock(std::uint32_t host, Instant now);
+
   std::uint32_t ip_;
   std::optional<net::MovingAddress> moving_;
   /// It gets what no user's socket does.
   os::Descriptor strays_;
-  /// Their adapters.
-  std::multiset<std::uint32_t> users_;
+  /// Their adapters, and the ports that those send from.
+  std::multimap<std::uint32_t, std::uint16_t> users_;
   /// The latest that a user has had. They are all of one controller, if the address moves.
   Instant lease_ = Instant::min();
   Instant announced_at_ = Instant::min();

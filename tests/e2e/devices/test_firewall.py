@@ -21,12 +21,15 @@ class Firewall(AdapterLine):
 
 
 class NoInputs(Firewall):
+    # As most do, it lets in whatever answers the host's own packets.
+    closed = "ct state established,related accept; udp dport 2222 drop"
+
     def test_a_standby_that_would_get_none_is_no_protection(self):
         self.reset_motor()
         primary, standby = self.hosts_of_copies("line")
         (third,) = set(HOSTS) - {primary, standby}
         for host in standby, third:
-            self.filter(host, "input", "udp dport 2222 drop")
+            self.filter(host, "input", self.closed)
         alarm = "line/motor, and could not take it over: UDP port 2222"
         self.wait_for(lambda: self.alarms().count(alarm) == 2, "both alarms")
         self.assertNotIn("protected", {self.status_of("line")["state"] for _ in range(10)})
@@ -46,8 +49,55 @@ class NoInputs(Firewall):
         self.wait_until_whole()
 
 
+class InputsThatPassAsAnswers(Firewall):
+    quirks = "port-2222"
+
+    def test_a_standby_behind_a_stateful_firewall_is_protection(self):
+        self.reset_motor()
+        primary = self.primary_of("line")
+        for host in set(HOSTS) - {primary}:
+            self.filter(host, "input", NoInputs.closed)
+        self.wait_for_scans(90)
+        self.assertNotIn("2222", self.alarms())
+        self.wait_until_whole()
+        with self.dead(primary):
+            self.wait_for_scans()
+            goal = self.count("valves")
+            self.wait_for(lambda: self.logs["valves"]()[-1]["echo"] > goal, "new inputs")
+
+
+class NoOutputsFromTheStart(Firewall):
+    def start_devices(self):
+        for host in HOSTS:
+            self.filter(host, "output", NoOutputs.lost)
+        super().start_devices()
+
+    def wait_until_whole(self):
+        self.wait_for(lambda: self.status().get("controllers", {}).get("line", {}).get("standbys"),
+                      "a standby")
+
+    def test_an_adapter_that_gets_no_outputs_is_noticed(self):
+        def is_told():
+            self.assertEqual(self.read("line", "Scans"), 0)
+            return "seems to get no outputs" in self.alarms()
+
+        self.wait_for(is_told, "the alarm")
+        self.assertIn("valves", self.status_of("line")["silent_couplers"])
+        with self.dead(self.primary_of("line")):
+            self.wait_for(is_told, "a successor's alarm")
+        for host in HOSTS:
+            self.nft(host, "delete table ip wall")
+        self.wait_for(lambda: self.count("valves"), "outputs")
+        self.wait_for(lambda: "valves" not in self.alarms(), "the alarm to end")
+        self.assertNotIn("timed out", [event["event"] for event in self.valves_events()])
+
+
 class NoOutputs(Firewall):
+    """The status of these adapters does not tell."""
+
+    quirks = "no-status"
     watchdog_ms = 1000
+    lost = "ip daddr 198.18.1.61 udp dport 2222 udp dport set 9"
 
     def test_an_adapter_that_gets_none_stays_out_of_service_until_it_does(self):
         def connections():
@@ -55,7 +105,8 @@ class NoOutputs(Firewall):
 
         self.wait_for(lambda: self.count("valves"), "outputs")
         for host in HOSTS:
-            self.filter(host, "output", "ip daddr 198.18.1.61 udp dport 2222 udp dport set 9")
+            self.filter(host, "output", self.lost)
+        self.wait_for(lambda: connections() > 1, "a new connection")
         self.wait_for(lambda: "its outputs are unproven" in self.alarms(), "the first alarm")
         self.wait_for(lambda: "seems to get no outputs" in self.alarms(), "the second")
         self.assertIn("valves", self.status_of("line")["silent_couplers"])

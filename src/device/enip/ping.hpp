@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+#include "os/descriptor.hpp"
+
+namespace vplc::enip {
+
+/// Pings one adapter, in the class of its inputs. Without CAP_NET_RAW nothing is ever answered.
+class Ping {
+ public:
+  /// The time that an answer took lies between these.
+  struct Trip {
+    Duration least;
+    Duration most;
+  };
+
+  explicit Ping(std::uint32_t ip);
+
+  void send(Instant now) const;
+  std::optional<Trip> receive(Instant now);
+
+ private:
+  os::Descriptor socket_;
+  /// It tells its answers from those of other programs.
+  std::uint64_t mark_;
+  Instant emptied_at_ = Instant::min();
+};
+
+}  // namespace vplc::enip

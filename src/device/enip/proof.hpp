@@ -1,0 +1,78 @@
+// Nothing acknowledges outputs, and a new connection lasts 10 s without any. So the first to arrive
+// must show in another way: the adapter's status turns to "run", or the connection outlasts that
+// time. See journal/evidence-from-devices.md.
+#pragma once
+
+#include <optional>
+
+#include "device/connection.hpp"
+#include "device/waits.hpp"
+
+namespace vplc::enip {
+
+/// Whether outputs reach one adapter, over all of a driver's connections.
+class Proof {
+ public:
+  Proof(device::Filters& filters, Address adapter) : filters_(filters), adapter_(adapter) {}
+
+  /// For a new connection, which would last so long with no packet.
+  void begin(Duration first_timeout, Instant now);
+  /// For another host's, whose adapter is in service.
+  void inherit(bool is_proven, Duration first_timeout, Instant now);
+  void note_silence(Instant since, Instant now);
+  /// The connection has ended.
+  void end();
+
+  /// The first packet waits for the status that the adapter has without any.
+  [[nodiscard]] bool holds_packets() const { return is_first_question_; }
+  /// A packet has left in run mode. It `drives` if it had the program's outputs.
+  void note_packet(bool drives, Instant now);
+  /// Whether inputs that came after that time show that the connection has had a packet.
+  bool note_inputs(Instant after);
+  void await(device::Waits& waits) const;
+  void step(device::Waits& waits, Instant now);
+
+  [[nodiscard]] bool is_proven() const { return standing_ == Standing::proven; }
+  [[nodiscard]] bool keeps_out() const { return standing_ >= Standing::denied; }
+  /// As for device::Listener::on_state. Empty while the status may yet settle it in a moment.
+  [[nodiscard]] std::string state(Instant now) const;
+
+ private:
+  enum class Standing : std::uint8_t {
+    proven,
+    /// Its status cannot tell. It serves, under an alarm.
+    unproven,
+    /// Its status has yet to say "run".
+    denied,
+    /// Its last connection fell silent just when one that has had no packet at all would.
+    starved
+  };
+
+  void ask(device::Waits& waits, Instant now);
+  void take(std::optional<bool> runs, Instant now);
+
+  device::Filters& filters_;
+  Address adapter_;
+  Standing standing_ = Standing::proven;
+  bool has_connected_ = false;
+  /// Its status has turned to "run" before.
+  bool tells_ = false;
+  Instant timed_out_at_ = kNever;
+
+  // The rest is of the present connection.
+  Duration time_to_prove_{};
+  Instant proven_at_ = kNever;
+  /// If it falls silent from then until it is proven, it may have had no packet.
+  Instant starves_from_ = kNever;
+  Instant first_packet_at_ = kNever;
+  bool inquires_ = false;
+  bool is_first_question_ = false;
+  Instant ask_at_ = kNever;
+  /// kNever unless a question is under way.
+  Instant give_up_at_ = kNever;
+  std::optional<device::Connection> connection_;
+  bool has_asked_ = false;
+  Bytes received_;
+};
+
+}  // namespace vplc::enip
