@@ -260,6 +260,63 @@ TEST_F(Running, MissesAreGroupedIntoEpisodesWithTheStallsBehindThem) {
   EXPECT_THAT(to_text(report), HasSubstr("a stalled for 16.00 ms, b stalled for 17.00 ms"));
 }
 
+TEST_F(Running, AGapsFloorEndsWhenTheFirstCopyRunsAgain) {
+  stall(primary_, 18ms);
+  stall(standby_, 16ms);
+  pause(15ms);
+  beats(5);
+  const Report report = expect(Verdict::late);
+  const PeriodReport& period = report.periods[0];
+  EXPECT_EQ(period.gap_max, 25ms);
+  EXPECT_EQ(period.worst.at(0).floor, 20700us);
+  EXPECT_EQ(period.gap_excess_max, 4300us);
+  EXPECT_EQ(period.misses, kCouplers);
+  EXPECT_EQ(period.avoidable_misses, 0);
+  EXPECT_THAT(to_text(report), HasSubstr("2.50 periods  2.07 periods       0.43 periods"));
+}
+
+TEST_F(Running, AMissIsAvoidableIfItsFloorIsUnderOneAndAHalfPeriods) {
+  const auto miss = [&] {
+    pause(15ms);
+    beats(5);
+  };
+  // A host with no copy is no help, and its stall is no excuse.
+  stall(primary_, 16ms);
+  stall(2, 16ms);
+  miss();
+  stall(primary_, 16ms);
+  stall(standby_, 10ms);
+  miss();
+  stall(primary_, 16ms);
+  stall(standby_, 11ms);
+  miss();
+  checker_->tell(Fault{1, "kill", "b", now_ + 5ms, now_ + 22ms, {standby_}});
+  stall(primary_, 16ms);
+  miss();
+  checker_->tell(Fault{2, "slow", "b", now_ + 5ms, now_ + 22ms, {standby_}});
+  stall(primary_, 16ms);
+  miss();
+  // Inputs last for two periods, so only a longer stall of the field leaves a scan with none.
+  for (const Duration before : {5ms, 15ms}) {
+    record::write_stall(*field_, {now_ - before, now_ + 20ms});
+    record::write_stall(*field_, {now_ - before, now_ + 20ms, {1, 1}});
+    miss();
+  }
+  // A backlog is no stall.
+  record::write_stall(*field_, {now_ - 15ms, now_ + 20ms});
+  miss();
+
+  const Report report = expect(Verdict::late);
+  std::vector<bool> avoidable;
+  avoidable.reserve(report.periods[0].episodes.size());
+  for (const Episode& each : report.periods[0].episodes) {
+    avoidable.push_back(each.avoidable_misses == each.misses);
+  }
+  EXPECT_THAT(avoidable, ElementsAre(true, true, false, false, true, true, false, true));
+  EXPECT_EQ(report.periods[0].avoidable_misses, 5 * kCouplers);
+  EXPECT_EQ(report.periods[0].gap_excess_max, 15ms);
+}
+
 TEST_F(Running, AnOutputPastTheInputAgeEndsNoGap) {
   beats(2, {.answered = false});
   beat();

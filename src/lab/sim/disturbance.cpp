@@ -35,6 +35,17 @@ void pause(World& world, Duration period) {
   stop_all(world, {}, 2 * period);
 }
 
+void stops(World& world, Duration period) {
+  Random& random = world.random();
+  const Duration longest = draw_length(world, period, 0.5, 3.5);
+  const double share = 0.3 + 0.7 * random.fraction();
+  for (std::uint32_t cpu = 0; cpu < world.setup().cpus; ++cpu) {
+    if (random.fraction() > share) continue;
+    const Duration from = world.now() + between(random, {}, period / 2);
+    world.cpus()[cpu].take_away(from, between(random, longest / 3, longest));
+  }
+}
+
 void stalls(World& world, Duration period) {
   Host& host = world.host(world.random().below(world.host_count()));
   host.freeze(draw_length(world, period, 0.5, 10));
@@ -54,9 +65,10 @@ Disturbance disturbance_named(std::string_view name) {
   if (name == "noise") return noise;
   if (name == "hiccups") return hiccups;
   if (name == "pause") return pause;
+  if (name == "stops") return stops;
   if (name == "stalls") return stalls;
   if (name == "brownout") return brownout;
-  throw InputError("--disturb must be noise, hiccups, pause, stalls or brownout");
+  throw InputError("--disturb must be noise, hiccups, pause, stops, stalls or brownout");
 }
 
 }  // namespace vplc::sim

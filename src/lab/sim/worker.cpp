@@ -8,6 +8,7 @@
 #include "lab/sim/stock_port.hpp"
 #include "lab/sim/timed_program.hpp"
 #include "record/lane_recorder.hpp"
+#include "record/write_batch.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -85,7 +86,7 @@ Worker::Worker(Host& host, const plant::Controller& controller)
 Worker::~Worker() = default;
 
 void Worker::start() {
-  time_ = timeline_.now();
+  time_ = pass_began_ = timeline_.now();
   sink_.emplace(host_.around_.auditor.checker(),
                 record::Source{record::Role::host, host_.index_, host_.incarnation_ + 1});
   config_.seed = host_.random_.next();
@@ -237,6 +238,7 @@ void Worker::pass() {
     return wake_at(time_);
   }
   time_ = stretched_until_ = timeline_.now();
+  report_stall();
   const Instant drained = now();
   Instant next;
   {
@@ -258,6 +260,13 @@ void Worker::pass() {
   // A lane that waits for the CPU goes before this one's next pass.
   if (cpu_ != nullptr) cpu_->occupy_until(std::exchange(time_, time_ + kClockCost));
   wake_at(std::min(host_.clock_.when(next), inbox_.empty() ? kForever : inbox_.front().arrived));
+}
+
+/// As a lane in a drill does. One that sleeps cannot tell a stall from a rest.
+void Worker::report_stall() {
+  const Duration last = std::exchange(pass_began_, time_);
+  if (!config_.spins || seats_.empty() || time_ - last <= lane_->shortest_period() / 4) return;
+  record::write_stall(*sink_, {Instant(last), Instant(time_), config_.address});
 }
 
 void Worker::affect(std::function<void()> action) {

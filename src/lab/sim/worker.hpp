@@ -52,6 +52,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
              bool as_newest, const replica::Provenance& provenance);
   void wake_at(Duration time);
   void pass();
+  void report_stall();
   void stretch_work();
   /// Runs `action` at the pass's present time, unless the host has crashed by then.
   void affect(std::function<void()> action);
@@ -94,6 +95,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   Duration stretched_until_{};
   replica::Overrun* overrun_ = nullptr;
   Duration program_began_{};
+  Duration pass_began_{};
   Duration next_pass_ = kForever;
   std::deque<Packet> inbox_;
   std::vector<std::function<void(replica::Lane&)>> posted_;

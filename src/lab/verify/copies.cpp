@@ -63,6 +63,16 @@ std::vector<Copies::Holder> Copies::holders_at(Instant from, Instant until) cons
   return holders;
 }
 
+std::vector<std::uint32_t> Copies::hosts_at(Instant time) const {
+  std::vector<std::uint32_t> hosts;
+  const auto later = std::ranges::upper_bound(primaries_, time, {}, &Moves::value_type::first);
+  if (later != primaries_.begin()) hosts.push_back(std::prev(later)->second.value_or(UINT32_MAX));
+  for (const Holder& holder : holders_at(time, time)) {
+    if (time - holder.time < period_ * 3 / 2) hosts.push_back(holder.host);
+  }
+  return hosts;
+}
+
 std::vector<std::uint32_t> Copies::holders_near(wire::Cycle cycle) const {
   const auto is_near = [&](const Spell& spell) {
     return spell.first_cycle <= cycle && spell.last_cycle + memory() / period_ >= cycle;

@@ -21,6 +21,8 @@ class Copies {
   /// in sync, or the only copy. While a standby moves, either of its two hosts will do.
   [[nodiscard]] bool were_all_on(std::span<const std::uint32_t> hosts, Instant from,
                                  Instant until) const;
+  /// The primary at that time, and the hosts that were keeping pace with it.
+  [[nodiscard]] std::vector<std::uint32_t> hosts_at(Instant time) const;
   /// The hosts that kept pace up to that cycle, or so shortly before that they may still have
   /// counted as standbys.
   [[nodiscard]] std::vector<std::uint32_t> holders_near(wire::Cycle cycle) const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "lab/verify/floor.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -14,7 +15,7 @@ constexpr int kAgePeriods = 2;
 constexpr int kAgePeriodsAcrossTakeover = 3;
 /// Scan time is compared with wall time over stretches of this length, and may differ by a tenth.
 constexpr int kPacePeriods = 64;
-/// Shorter gaps are too many to keep until the machine's stops are known.
+/// Shorter gaps are too many to keep until the stalls are known. Their floor counts as a period.
 constexpr double kNearMissPeriods = 1.25;
 /// A takeover is over long before the later of these.
 constexpr Duration kAbandonedAfter = std::chrono::seconds(1);
@@ -148,7 +149,11 @@ void DeadlineCheck::add_gap(Interval time, std::uint64_t couplers) {
 
   if (length <= longest_gap_) {
     report_.gap_max = std::max(report_.gap_max, length);
-    if (periods > kNearMissPeriods) near_misses_.push_back(time);
+    if (periods > kNearMissPeriods) {
+      near_misses_.push_back(time);
+    } else {
+      note_excess(length - case_.period);
+    }
   } else {
     misses_.push_back({time, couplers});
     missed_until_ = std::max(missed_until_, time.until);
@@ -228,9 +233,24 @@ void DeadlineCheck::measure_beyond_stops(Interval gap) {
   report_.gap_beyond_stop_max = std::max(report_.gap_beyond_stop_max, gap.length() - stopped);
 }
 
+void DeadlineCheck::note_excess(Duration excess) {
+  if (!case_.run.options.shared_clock) return;
+  report_.gap_excess_max = std::max(report_.gap_excess_max.value_or(Duration()), excess);
+}
+
+std::optional<Duration> DeadlineCheck::find_floor(Interval gap) {
+  if (!case_.run.options.shared_clock) return std::nullopt;
+  const Duration floor = floor_of(case_, gap);
+  note_excess(gap.length() - floor);
+  return floor;
+}
+
 void DeadlineCheck::explain(const Late& miss) {
   Episode episode{miss.time.from - case_.run.options.start,
                   miss.time.until - case_.run.options.start, miss.time.length(), miss.couplers};
+  if (const auto floor = find_floor(miss.time); floor && *floor < case_.period * 3 / 2) {
+    report_.avoidable_misses += episode.avoidable_misses = miss.couplers;
+  }
   // Hosts that a fault has struck, or whose lane for this controller stood still.
   std::vector<std::uint32_t> absent;
   for (const Fault& fault : case_.run.faults) {
@@ -278,7 +298,10 @@ void DeadlineCheck::judge_misses(Instant end) {
     measure_beyond_stops(miss.time);
     case_.run.upset(miss.time);
   }
-  for (const Interval& gap : near_misses_) measure_beyond_stops(gap);
+  for (const Interval& gap : near_misses_) {
+    measure_beyond_stops(gap);
+    find_floor(gap);
+  }
   for (const Late& old : old_outputs_) {
     if (old.time.until > end || case_.excused(old.time)) continue;
     report_.old_outputs += old.couplers;
@@ -323,6 +346,7 @@ void DeadlineCheck::finish(Instant end, bool whole) {
     gap.length = time.until - time.from;
     const bool excused = gap.length > longest_gap_ && case_.excused(time);
     if (gap.length <= case_.period || excused) continue;
+    gap.floor = find_floor(time);
     gap.field_stalled = case_.run.stalls.field_stalled(time);
     gap.machine_stopped = case_.run.stalls.machine_stopped(time) > Duration{};
     if (const Pause* pause = case_.run.stalls.pause_in(time)) {

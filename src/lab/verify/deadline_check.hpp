@@ -60,6 +60,9 @@ class DeadlineCheck {
   /// Whether no coupler has had outputs for so long that no copy can be left.
   [[nodiscard]] bool abandoned(Instant end) const;
   void measure_beyond_stops(Interval gap);
+  void note_excess(Duration excess);
+  /// Also notes the gap's excess over it. Nothing if the hosts' clocks are not the field's.
+  std::optional<Duration> find_floor(Interval gap);
   /// Adds it to an episode, with the stalls behind it.
   void explain(const Late& miss);
 

@@ -79,12 +79,13 @@ void merge_period(PeriodReport& sum, const PeriodReport& other) {
         &PeriodReport::misses_in_confirmed_stops, &PeriodReport::misses_in_network_pauses,
         &PeriodReport::misses_in_machine_stalls, &PeriodReport::old_outputs_in_network_pauses,
         &PeriodReport::excused_misses, &PeriodReport::old_outputs, &PeriodReport::trips,
-        &PeriodReport::excused_trips}) {
+        &PeriodReport::excused_trips, &PeriodReport::avoidable_misses}) {
     sum.*count += other.*count;
   }
   sum.excused_gap_max = std::max(sum.excused_gap_max, other.excused_gap_max);
   sum.gap_max = std::max(sum.gap_max, other.gap_max);
   sum.gap_beyond_stop_max = std::max(sum.gap_beyond_stop_max, other.gap_beyond_stop_max);
+  sum.gap_excess_max = std::max(sum.gap_excess_max, other.gap_excess_max);
   sum.input_age_max = std::max(sum.input_age_max, other.input_age_max);
   for (std::size_t bin = 0; bin < kGapBins; ++bin) sum.histogram[bin] += other.histogram[bin];
   sum.timeline.resize(std::max(sum.timeline.size(), other.timeline.size()));
@@ -138,8 +139,9 @@ void PeriodReport::add(Episode episode) {
     for (const auto most : {&Episode::lanes_stalled, &Episode::field_threads_stalled}) {
       episode.*most = std::max(episode.*most, other.*most);
     }
-    for (const auto count : {&Episode::misses, &Episode::misses_with_no_copy_running,
-                             &Episode::misses_unexplained, &Episode::misses_in_network_pauses}) {
+    for (const auto count :
+         {&Episode::misses, &Episode::misses_with_no_copy_running, &Episode::misses_unexplained,
+          &Episode::misses_in_network_pauses, &Episode::avoidable_misses}) {
       episode.*count += other.*count;
     }
   }

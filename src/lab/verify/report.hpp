@@ -100,6 +100,8 @@ struct Gap {
   std::vector<LaneStall> stalls;
   /// For people: what the probes of a drill on several machines found meanwhile, if anything.
   std::string pause;
+  /// See floor.hpp. Nothing if the hosts' clocks are not the field's.
+  std::optional<Duration> floor;
 };
 
 /// Misses of one period that overlap in time, and so mostly have one cause.
@@ -117,6 +119,7 @@ struct Episode {
   std::uint64_t field_threads_stalled = 0;
   Duration stall_max{};
   std::uint64_t misses_in_network_pauses = 0;
+  std::uint64_t avoidable_misses = 0;
 };
 
 struct Spell {
@@ -199,6 +202,10 @@ struct PeriodReport {
   std::uint64_t misses_in_machine_stalls = 0;
   /// Of the gaps that overlap a machine stop, the longest part outside the stops.
   Duration gap_beyond_stop_max{};
+  /// The most that any gap had beyond its floor (floor.hpp), and the misses whose floor is under
+  /// one and a half periods. Neither is known if the hosts' clocks are not the field's.
+  std::optional<Duration> gap_excess_max;
+  std::uint64_t avoidable_misses = 0;
   std::uint64_t excused_misses = 0;
   /// The longest of those.
   Duration excused_gap_max{};

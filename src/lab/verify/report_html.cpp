@@ -208,6 +208,7 @@ std::string to_html(const Report& report) {
       escaped(report.plant), name_of(report.verdict()), kStyle, opening(report));
   html += promises(report) + section("Findings", findings) +
           section("Deadlines", period_table(report)) +
+          section("Gaps against their floors", floor_table(report)) +
           section("Machine stops", stop_table(report)) +
           section("Causes of misses", network_table(report)) +
           section("Cost of a scan, in microseconds of CPU on all hosts", cost_table(report));

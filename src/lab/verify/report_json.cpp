@@ -9,6 +9,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+Json in_periods(std::optional<Duration> time, const PeriodReport& period) {
+  return time ? Json(period.in_periods(*time)) : Json();
+}
+
 Json json_of(const Gap& gap, const PeriodReport& period) {
   Json stages = Json::array();
   for (const StageTime& stage : gap.stages) {
@@ -21,6 +25,7 @@ Json json_of(const Gap& gap, const PeriodReport& period) {
         {{"host", stall.host}, {"from_ms", to_ms(stall.from)}, {"ms", to_ms(stall.length)}});
   }
   return {{"periods", period.in_periods(gap.length)},
+          {"floor_periods", in_periods(gap.floor, period)},
           {"at_s", to_seconds(gap.from)},
           {"controller", gap.controller},
           {"coupler", gap.coupler},
@@ -39,6 +44,7 @@ Json json_of(const Episode& episode, const PeriodReport& period) {
           {"ms", to_ms(episode.until - episode.from)},
           {"gap_max_periods", period.in_periods(episode.gap_max)},
           {"misses", episode.misses},
+          {"avoidable_misses", period.gap_excess_max ? Json(episode.avoidable_misses) : Json()},
           {"misses_with_no_copy_running", episode.misses_with_no_copy_running},
           {"misses_in_network_pauses", episode.misses_in_network_pauses},
           {"misses_unexplained", episode.misses_unexplained},
@@ -73,10 +79,12 @@ Json json_of(const PeriodReport& period) {
   for (const double gap : period.timeline) timeline.push_back(std::round(gap * 1000) / 1000);
   Json json = {{"period_ms", to_ms(period.period)},
                {"gap_max_periods", period.in_periods(period.gap_max)},
+               {"gap_excess_max_periods", in_periods(period.gap_excess_max, period)},
                {"input_age_max_periods", period.in_periods(period.input_age_max)},
                {"controllers", period.controllers},
                {"couplers", period.couplers},
                {"misses", period.misses},
+               {"avoidable_misses", period.gap_excess_max ? Json(period.avoidable_misses) : Json()},
                {"misses_in_field_stalls", period.misses_in_field_stalls},
                {"misses_in_machine_stops", period.misses_in_machine_stops},
                {"misses_outside_machine_stops", period.misses - period.misses_in_machine_stops},

@@ -116,6 +116,8 @@ std::string to_text(const Report& report) {
     text += fmt::format("  {:<14} {}\n", heading, sentence);
   }
   return text + section("Cost of a scan, in microseconds of CPU on all hosts", cost_table(report)) +
+         section("Gaps against their floors, which are what the stalls alone would have cost",
+                 floor_table(report)) +
          section("Machine stops", stop_table(report)) +
          section("Causes of misses", network_table(report)) + extras(report) + worst_gaps(report) +
          section("Largest episodes of misses", episode_table(report)) + holes(report) +

@@ -12,6 +12,12 @@ Duration shared(Interval one, Interval other) {
   return std::min(one.until, other.until) - std::max(one.from, other.from);
 }
 
+/// The end of the interval that `time` lies within, or else `time`. They are in order, and apart.
+Instant end_of(std::span<const Interval> intervals, Instant time) {
+  const auto next = std::ranges::upper_bound(intervals, time, {}, &Interval::until);
+  return next != intervals.end() && next->from < time ? next->until : time;
+}
+
 }  // namespace
 
 Duration covered(Interval time, std::span<const Interval> intervals) {
@@ -41,7 +47,10 @@ void Stalls::close(std::span<const Interval> machine_stops, std::size_t hosts) {
   for (const OfThread& stall : threads_) {
     latest = std::max(latest, stall.time.until);
     ended_by_.push_back(latest);
+    (stall.role == record::Role::host ? lanes_[stall.thread] : field_threads_)
+        .push_back(stall.time);
   }
+  field_threads_ = joined(std::move(field_threads_));
   for (const Interval& stop : machine_) {
     const std::size_t lanes = std::ranges::count_if(of_threads(stop), [&](const OfThread& stall) {
       return stall.role == record::Role::host && 2 * shared(stall.time, stop) >= stop.length();
@@ -53,6 +62,15 @@ void Stalls::close(std::span<const Interval> machine_stops, std::size_t hosts) {
 bool Stalls::field_stalled(Interval time) const {
   const auto stall = std::ranges::lower_bound(field_, time.from, {}, &Interval::until);
   return stall != field_.end() && stall->from <= time.until;
+}
+
+Instant Stalls::lane_runs_at(Address lane, Instant time) const {
+  const auto stalls = lanes_.find(lane);
+  return stalls == lanes_.end() ? time : end_of(stalls->second, time);
+}
+
+Instant Stalls::field_runs_at(Instant time) const {
+  return std::min(end_of(field_, time), end_of(field_threads_, time));
 }
 
 Duration Stalls::machine_stopped(Interval time) const {

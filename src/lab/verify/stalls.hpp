@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -70,9 +71,17 @@ class Stalls {
   [[nodiscard]] const Pause* pause_in(Interval time) const;
   /// The longest stall of each thread that had one in that time.
   [[nodiscard]] std::vector<OfThread> of_threads(Interval time) const;
+  /// The first moment from `time` on at which that lane ran.
+  [[nodiscard]] Instant lane_runs_at(Address lane, Instant time) const;
+  /// The same for the field. Its threads cover for each other, and a backlog is not the machine's
+  /// doing. So it stands still only while one of them has stalled and answers are late too.
+  [[nodiscard]] Instant field_runs_at(Instant time) const;
 
  private:
   std::vector<Interval> field_;
+  std::vector<Interval> field_threads_;
+  /// Those that touch are not joined, since the lane ran between them.
+  std::map<Address, std::vector<Interval>> lanes_;
   std::vector<Interval> machine_;
   std::vector<Interval> confirmed_;
   std::vector<Pause> pauses_;

@@ -174,6 +174,22 @@ std::vector<std::vector<std::string>> period_table(const Report& report) {
   return rows;
 }
 
+std::vector<std::vector<std::string>> floor_table(const Report& report) {
+  std::vector<std::vector<std::string>> rows = {
+      {"Period", "Longest gap", "Its floor", "Most over a floor", "Misses", "Avoidable"}};
+  for (const PeriodReport& period : report.periods) {
+    if (!period.gap_excess_max || period.worst.empty()) continue;
+    const auto periods = [&](Duration time) {
+      return fmt::format("{:.2f} periods", period.in_periods(time));
+    };
+    const Gap& longest = period.worst.front();
+    rows.push_back({format_duration(period.period), periods(longest.length),
+                    periods(longest.floor.value_or(period.period)), periods(*period.gap_excess_max),
+                    fmt::to_string(period.misses), fmt::to_string(period.avoidable_misses)});
+  }
+  return rows;
+}
+
 std::vector<std::vector<std::string>> cost_table(const Report& report) {
   std::vector<std::vector<std::string>> rows = {{"Period", "Overhead", "Kernel", "Own code",
                                                  "Background", "Floor", "Program", "Waiting",

@@ -14,6 +14,8 @@ std::string summary_of(const Report& report);
 std::string explanation_of(const Gap& gap);
 /// Headings, then a row for each period.
 std::vector<std::vector<std::string>> period_table(const Report& report);
+/// Only headings if no floor is known.
+std::vector<std::vector<std::string>> floor_table(const Report& report);
 /// Headings, then a row for each period whose cost is known.
 std::vector<std::vector<std::string>> cost_table(const Report& report);
 /// Headings, then a row for each period if the machine stopped.
