@@ -27,7 +27,21 @@ There is no queue. A press that finds another waits outside the scan with all of
 ## What a model tester corrected
 
 - A whole command was one write at first, so a start and a stop in it came together. The node now cuts a command after each pulse.
-- A press that was cut short was refused, though a task could have seen it. A stop that waited for the program was confirmed, though a deploy could lose it. Both are now `unknown`. The flag `unseen` keeps a caller from repeating them, since a repeat knows only that the write was made.
+- A press that was cut short was refused, though a task could have seen it. A stop that waited for the program was confirmed, though a deploy could lose it. Both are now `unknown`. The flag `unseen` keeps a caller from repeating them.
+
+## Repeats
+
+A repeat of a press that a halt, a stop, a deploy or a restart had dropped was answered `done`. Each way to drop one would have needed its own note, so the rule is the reverse: an id enters the ring marked as unseen, and only the scan that completes the press clears that.
+
+| Design | Why not |
+|---|---|
+| Every repeat of a press is `unknown` | Each takeover during a press would show at the panel |
+| The waiting call notes the failure | It dies with its primary |
+| A repeated stop presses again | An id would no longer act at most once |
+| The mark flips bits of the id. Tried first | A scan cannot find such entries without knowing their ids |
+| The top two bits of every entry are the mark. Chosen | The check that a repeat has the same content shrinks from 20 bits to 18 |
+
+Release 0.7.0 compares all 64 bits, so there are no marks before the commit. Until then only the MQTT node presses, and it repeats nothing that was answered `unknown`.
 
 ## Mixed releases
 

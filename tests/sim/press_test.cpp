@@ -76,6 +76,53 @@ TEST(Press, SaysSoIfAHaltCutsItShort) {
   plant.run_periods(3 * kScans);
 }
 
+/// Every call is an attempt at the same press.
+Outcome attempt(Scenario& plant, bool stops) {
+  return give(plant, [&](Request& request) {
+    add_press(plant, request, stops);
+    request.id = 0xdead'beef'0000'0001;
+  });
+}
+
+TEST(Press, ARepeatIsConfirmedOnceTheProgramHasSeenTheStopThatWaited) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_EQ(command(plant, replica::RunCommand::stop), Outcome::done);
+  EXPECT_EQ(attempt(plant, true), Outcome::press_cut_short);
+  EXPECT_EQ(attempt(plant, true), Outcome::press_cut_short);
+  ASSERT_EQ(command(plant, replica::RunCommand::start), Outcome::done);
+  EXPECT_EQ(attempt(plant, true), Outcome::done);
+  EXPECT_EQ(press(plant), Outcome::done);
+  EXPECT_EQ(attempt(plant, true), Outcome::done);
+}
+
+TEST(Press, NoRepeatConfirmsOneThatWasCutShort) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  const auto press_and_stop = [&](Request& request) {
+    add_press(plant, request);
+    request.id = 0xdead'beef'0000'0001;
+    request.command = replica::RunCommand::stop;
+  };
+  EXPECT_EQ(give(plant, press_and_stop), Outcome::press_cut_short);
+  ASSERT_EQ(command(plant, replica::RunCommand::start), Outcome::done);
+  EXPECT_EQ(attempt(plant, false), Outcome::press_cut_short);
+  EXPECT_EQ(press(plant), Outcome::done);
+  EXPECT_EQ(attempt(plant, false), Outcome::press_cut_short);
+}
+
+TEST(Press, ARepeatIsConfirmedThoughThePressEndedOnAnotherPrimary) {
+  for (std::uint32_t moment = 0; moment < 60; moment += 7) {
+    Scenario plant({.clients = 0}, moment);
+    plant.host(0).crash_after(moment);
+    attempt(plant, false);
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.world.primary(0).value_or(0) != 0; }, 5s));
+    ASSERT_TRUE(plant.becomes_healthy());
+    plant.run_periods(3 * kScans);
+    EXPECT_EQ(attempt(plant, false), Outcome::done);
+  }
+}
+
 TEST(Press, IsRefusedForAForcedTag) {
   Scenario plant({.clients = 0});
   ASSERT_TRUE(force_tag(plant.world, 0, replica::ForceCommand::set, "Churn", 1));

@@ -15,6 +15,19 @@ using replica::Outcome;
 using replica::Role;
 using Kind = replica::Request::Kind;
 
+const char* doubt_of_press(const replica::Request& request) {
+  if (request.repeated) {
+    return "has made this write before, but does not run its program now, or some task may have "
+           "missed the press. Look at the machine, and press again with a new id";
+  }
+  if (std::ranges::any_of(request.presses, [](auto each) { return each.stops; })) {
+    return "does not run its program now. It keeps this stop for the program, but not through a "
+           "deploy or a restart. Press again after either";
+  }
+  return "was halted, or took a stop, during this press, so some tasks may have seen it and others "
+         "not. The write's other values were made";
+}
+
 client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   if (request.missed_write) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
@@ -94,12 +107,7 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
       return failure(client::Result::refused,
                      "has a force on the tag that this presses. Release that first");
     case Outcome::press_cut_short:
-      reply = failure(client::Result::unknown,
-                      std::ranges::any_of(request.presses, [](auto each) { return each.stops; })
-                          ? "does not run its program now. It keeps this stop for the program, but "
-                            "not through a deploy or a restart. Press again after either"
-                          : "was halted, or took a stop, during this press, so some tasks may have "
-                            "seen it and others not. The write's other values were made");
+      reply = failure(client::Result::unknown, doubt_of_press(request));
       reply.unseen = true;
       break;
     case Outcome::running:

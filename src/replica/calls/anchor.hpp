@@ -2,7 +2,7 @@
 // has every id that entered later.
 #pragma once
 
-#include "replica/state/ledger.hpp"
+#include "replica/calls/press_marks.hpp"
 
 namespace vplc::replica {
 
@@ -23,7 +23,7 @@ inline std::uint64_t anchor_of(const Ledger& ledger) {
 
 inline bool has_anchor(const Ledger& ledger, std::uint64_t anchor) {
   for (std::size_t slot = 0; slot < kRememberedWrites; ++slot) {
-    if (anchor_at(ledger, slot) == anchor) return true;
+    if (without_mark(anchor_at(ledger, slot)) == without_mark(anchor)) return true;
   }
   return false;
 }

@@ -5,6 +5,7 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/calls/force_table.hpp"
+#include "replica/calls/press_marks.hpp"
 #include "replica/calls/stop_order.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/roles/copy.hpp"
@@ -41,7 +42,7 @@ bool is_stop(const Request& request) {
 }
 
 bool is_repeat(const Request& request, const Ledger& ledger) {
-  return std::ranges::find(ledger.writes, request.id) != ledger.writes.end();
+  return find_write(ledger, request.id) != nullptr;
 }
 
 /// Whether all that comes on the connection now was sent after its address's latest stop.
@@ -105,10 +106,6 @@ bool is_forced(st::Button button, const Ledger& ledger) {
   return std::ranges::any_of(ledger.active_forces(), [&](const Force& force) {
     return button.offset() - force.offset < force.size && (force.mask & button.mask()) != 0;
   });
-}
-
-bool presses_only_stops(const Request& request) {
-  return std::ranges::all_of(request.presses, [](st::Button each) { return each.stops != 0; });
 }
 
 /// For a write that is no repeat.
@@ -328,6 +325,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
       entry.refusal = Outcome::overtaken;
     if (entry.refusal) continue;
     if (!request.presses.empty()) {
+      const bool others_are_held = presses.is_held();
       if (!request.repeated &&
           !presses.add(request.presses, request.press_scans, ledger.halted())) {
         entry.stage = Stage::queued;
@@ -341,6 +339,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
         earlier.stage = Stage::waiting;
         earlier.refusal = Outcome::overtaken;
       }
+      if (!request.repeated) mark_displaced_presses(image, request, others_are_held);
       has_pressed |= !request.repeated;
       entry.is_pressing = true;
     }
@@ -355,7 +354,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
       continue;
     }
     image.set(ledger.write_count, ledger.write_count + 1);
-    image.set(ledger.writes[ledger.write_count % ledger.writes.size()], request.id);
+    image.set(ledger.writes[ledger.write_count % ledger.writes.size()], entry_for(request, ledger));
     // Of two starts at once, the second finds the program running, and must leave it alone.
     const bool is_idle =
         request.command == RunCommand::start && (ledger.stopped & kStoppedByOperator) == 0;
@@ -391,9 +390,10 @@ void Clients::follow_presses(Image& image, bool ran) {
     const bool goes_on = ran && presses.has(request.presses.front());
     entry.is_pressing = goes_on && presses.is_held();
     // A stop stays until the program runs, but no deploy or start carries it, so it is not
-    // confirmed. Of a repeat, nothing more is known than that it began.
-    if (!ran || (!goes_on && !request.repeated && !presses_only_stops(request)))
-      entry.refusal = Outcome::press_cut_short;
+    // confirmed.
+    const bool is_missed = request.repeated ? !entry.is_pressing && !was_seen(request, image.ledger())
+                                            : !goes_on && !presses_only_stops(request);
+    if (!ran || is_missed) entry.refusal = Outcome::press_cut_short;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/calls/press_marks.hpp"
+
 namespace vplc::replica {
 
 void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next, Instant now) {
@@ -19,15 +21,14 @@ void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next, Inst
   panel_writes_.follow(written, now);
   for (std::size_t slot = 0; slot < dates_.size(); ++slot) {
     Date& date = dates_[slot];
+    const std::uint64_t id = without_mark(ledger.writes[slot]);
     // After a jump, the same write may have entered another history at another time.
-    if (!is_next || date.id != ledger.writes[slot]) {
-      date = {ledger.writes[slot], is_next ? scan : ScanId{}};
-    }
+    if (!is_next || date.id != id) date = {id, is_next ? scan : ScanId{}};
   }
 }
 
 ScanId WriteDates::of(std::uint64_t id) const {
-  const auto* const found = std::ranges::find(dates_, id, &Date::id);
+  const auto* const found = std::ranges::find(dates_, without_mark(id), &Date::id);
   return found != dates_.end() ? found->scan : ScanId{};
 }
 

@@ -1,6 +1,7 @@
 #include "replica/roles/scan.hpp"
 
 #include "replica/calls/force_table.hpp"
+#include "replica/calls/press_marks.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
 #include "replica/io/overridden_inputs.hpp"
@@ -187,6 +188,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
   if (!input.ran && st::interrupt_presses(image.program())) image.mark({0, st::kLineBytes});
+  if (st::Presses::any_in(image.program())) mark_ended_presses(image, input.ran);
   if (!clients.empty()) clients.follow_presses(image, input.ran);
   if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);
   hold_forces(image);

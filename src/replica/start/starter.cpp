@@ -319,7 +319,7 @@ std::optional<Outcome> Starter::refusal(SeatIndex newest) {
 bool Starter::is_repeat() const {
   if (request_ == nullptr || request_->id == 0 || !census_[context_.spec.seat].stored) return false;
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
-  return found && std::ranges::count(ledger_of(*found).writes, request_->id) > 0;
+  return found && find_write(ledger_of(*found), request_->id) != nullptr;
 }
 
 bool Starter::restarts_unasked() const {

@@ -5,7 +5,6 @@ import select
 import struct
 
 from calls.test_order import OrderCase
-from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -115,9 +114,8 @@ class PressesTest(OrderCase):
         self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
         self.assertEqual(self.value("Halt"), "FALSE")
         repeat = self.try_vplc("write", self.plant, "line", "Halt", "TRUE", "--id", answer["id"])
-        with known_bug("stop-press-does-not-outlast-a-deploy", "confirmed"):
-            self.assertFalse(repeat.returncode == 0 and self.value("Run") == "TRUE",
-                             "the repeat of a dropped stop is confirmed")
+        self.assertEqual((repeat.returncode, self.value("Run")), (1, "TRUE"))
+        self.assertIn("press again with a new id", repeat.stderr)
         self.press("Halt")
         self.assertEqual(self.value("Run"), "FALSE")
 
