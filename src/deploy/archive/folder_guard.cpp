@@ -20,14 +20,14 @@ constexpr std::string_view kBeforeSignature = R"({"signature":")";
 constexpr std::string_view kAfterSignature = R"(",)";
 constexpr std::size_t kMaxMarkBytes = 64U << 20;
 
-std::string digest_of(std::string_view text) {
+std::string long_digest_of(std::string_view text) {
   return blake2b<crypto_generichash_BYTES>(text);
 }
 
 /// `members` is the unsigned text after its opening brace. The plant's name is left out, since it
 /// may be that of a folder that gets renamed.
 std::string signed_part(std::uint64_t number, std::string_view members) {
-  return fmt::format("revision {}\n{}", number, digest_of(members));
+  return fmt::format("revision {}\n{}", number, long_digest_of(members));
 }
 
 /// Plants can share a keys folder, and a drill has revisions of its own.
@@ -69,7 +69,7 @@ StoredSignature FolderGuard::signature_of(std::uint64_t number, std::string_view
 }
 
 bool FolderGuard::lists(std::string_view text) const {
-  return has_mark() && read_file(mark_, kMaxMarkBytes).find(digest_of(text)) != std::string::npos;
+  return has_mark() && read_file(mark_, kMaxMarkBytes).find(long_digest_of(text)) != std::string::npos;
 }
 
 bool FolderGuard::has_mark() const {
@@ -96,7 +96,7 @@ std::string FolderGuard::require_trusted(std::uint64_t number, std::string_view 
 void FolderGuard::trust(const std::vector<std::string>& texts) const {
   std::string digests = has_mark() ? read_file(mark_, kMaxMarkBytes) : "";
   for (const std::string& text : texts) {
-    const std::string line = digest_of(text) + '\n';
+    const std::string line = long_digest_of(text) + '\n';
     if (digests.find(line) == std::string::npos) digests += line;
   }
   replace_file(mark_, digests, os::sync_file);

@@ -1,12 +1,13 @@
 #include "deploy/folder/base.hpp"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <iomanip>
+#include <iterator>
 #include <sstream>
 
 #include "base/digest.hpp"
@@ -22,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRevision = "revision";
+constexpr std::string_view kAfter = "after";
 constexpr std::string_view kFile = "file";
 constexpr std::string_view kWithdrawn = "withdrawn";
 
@@ -53,6 +55,12 @@ std::optional<Base> read_note(const fs::path& file) {
   words >> kind >> base.number >> std::quoted(base.identity) >> std::quoted(base.time);
   if (!words || kind != kRevision) return std::nullopt;
   for (std::string digest, path; words >> kind;) {
+    if (kind == kAfter) {
+      std::getline(words, digest);
+      std::istringstream line(digest);
+      base.ancestors.assign(std::istream_iterator<std::string>(line), {});
+      continue;
+    }
     if (!(words >> digest >> std::quoted(path)) || (kind != kFile && kind != kWithdrawn))
       return std::nullopt;
     (kind == kFile ? base.files : base.withdrawn.files)[path].digest = digest;
@@ -109,12 +117,13 @@ Base closest_to(const Snapshot& own, const Past& past, bool is_in_doubt) {
     const std::size_t lines = distance(each, own);
     const bool is_same = differences(each, own).empty();
     const bool goes_on = !is_same && !is_no_news(revision, past.local());
-    may_be_older = goes_on && lines <= least;
+    // No deploy is undone by files that differ from those which the hosts started with.
+    may_be_older = goes_on && lines <= least && (revision.number > 1 || revision.folders);
     if (lines <= least) base = {std::move(each), {}, true};
     least = std::min(least, lines);
     return goes_on;
   });
-  if (!is_in_doubt && (!may_be_older || base.number == 1)) return base;
+  if (!is_in_doubt && !may_be_older) return base;
   base.identity.clear();  // The news may be of any revision.
   for (auto& [path, text] : base.files) {
     if (own[path].exists() && own[path] != text) text = {"unknown", std::nullopt};
@@ -145,9 +154,8 @@ void take_in_later_changes(Base& base, const Snapshot& own, const Past& past) {
 }
 
 bool has_gone_back(const Revision& newest, const Snapshot& base) {
-  if (std::ranges::count(ancestors_after(newest), base.identity) > 0) return false;
-  if (newest.repeats != 0) return newest.repeats < base.number;
-  return newest.number < base.number && newest.time <= base.time;
+  return std::ranges::count(ancestors_after(newest), base.identity) == 0 &&
+         std::ranges::count(base.ancestors, identity_of_deploy(newest)) > 0;
 }
 
 /// With the texts, if that revision is still stored.
@@ -172,6 +180,8 @@ void write_note(const fs::path& file, const std::optional<Base>& base) {
   if (base) {
     lines << fmt::format("{} {} \"{}\" \"{}\"\n", kRevision, base->number, base->identity,
                          base->time);
+    if (!base->ancestors.empty())
+      lines << fmt::format("{} {}\n", kAfter, fmt::join(base->ancestors, " "));
     add(kFile, *base);
     add(kWithdrawn, base->withdrawn);
   }
@@ -193,8 +203,15 @@ Base base_of(const Past& past, const Snapshot& own) {
     return std::move(*base);
   }
   // A pull that was left unsettled has brought the files closer to the newest than they are.
-  if (!base || is_of_another_plant(*base, past))
+  if (!base || is_of_another_plant(*base, past)) {
+    const Snapshot known = base.value_or(Base());
     base = closest_to(own, past, base || exists(in_cache(past.local(), "shown")));
+    // Whichever plant it had them from, the folder has had these texts.
+    const Snapshot running = past.snapshot(past.newest());
+    for (const auto& [path, text] : running.files) {
+      if (text == known[path]) base->files[path] = text;
+    }
+  }
   take_in_later_changes(*base, own, past);
   return std::move(*base);
 }

@@ -13,6 +13,7 @@
 #include "os/synced_file.hpp"
 #include "plant/description/eds_copies.hpp"
 #include "st/front/folders.hpp"
+#include "st/front/twincat/exclusions.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/source.hpp"
 
@@ -222,10 +223,21 @@ class Pull {
                 : left("you have edited the same lines, or those beside them");
   }
 
+  [[nodiscard]] bool is_excluded(const fs::path& path) const {
+    return std::ranges::any_of(running_.files, [&](const auto& each) {
+      const fs::path project = each.first;
+      return st::is_twincat_project(project) && lies_in(path, project.parent_path()) &&
+             st::exclusions_of(project, each.second.content.value_or(""))
+                 .has_file(path.lexically_relative(project.parent_path()));
+    });
+  }
+
   /// It must go only where a program's folder would bring it back.
   [[nodiscard]] Step step_for_removed(const std::string& path, bool is_unedited) const {
     const auto has_it = [&](const std::string& entry) { return lies_in(path, entry); };
     if (std::ranges::none_of(entries_, has_it) || !folder_.may_write(path)) return {};
+    // A rollback may have brought back a revision from before projects were stored.
+    if (st::is_twincat_project(path) || is_excluded(path)) return {};
     if (is_unedited) return {Step::deleted};
     if (!base_[path].exists()) return {};
     return {Step::unsettled, "it was deleted, and you have edited it"};

@@ -20,12 +20,13 @@ struct Text {
 bool has_changes_of(const Text& base, const Text& theirs, const Text& ours);
 
 struct Snapshot {
-  /// These four are the revision's.
+  /// These six are the revision's.
   std::uint64_t number = 0;
   std::string identity;
   std::string time;
   std::string user;
   bool is_rollback = false;
+  std::vector<std::string> ancestors;
   /// By `path_in` the plant: the programs, the EDS files, and the description less its own keys.
   std::map<std::string, Text> files;
 

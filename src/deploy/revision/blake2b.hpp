@@ -18,4 +18,9 @@ std::string blake2b(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+/// By which a revision knows a text.
+inline std::string digest_of(std::string_view text) {
+  return blake2b<crypto_generichash_BYTES_MIN>(text);
+}
+
 }  // namespace vplc::deploy

@@ -4,7 +4,9 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "deploy/revision/blake2b.hpp"
 #include "st/front/folders.hpp"
+#include "st/limits.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -129,15 +131,19 @@ std::set<fs::path> entries_of(const plant::Plant& plant) {
   return entries;
 }
 
-Folders folders_of(const plant::Plant& plant) {
-  Folders folders;
+void note_folders(const plant::Plant& plant, Revision& revision) {
+  Folders& folders = revision.folders.emplace();
   for (const fs::path& entry : entries_of(plant)) {
     if (!is_directory(entry)) continue;
     std::vector<std::string> files;
     for (const fs::path& file : st::expand_folders({entry})) files.push_back(path_in(plant, file));
     folders[path_in(plant, entry)] = std::move(files);
+    for (const fs::path& project : st::twincat_projects_in(entry)) {
+      std::string text = read_file(project, st::kMaxExportBytes);
+      const std::string& digest = revision.projects[path_in(plant, project)] = digest_of(text);
+      revision.texts[digest] = std::move(text);
+    }
   }
-  return folders;
 }
 
 Digests lay_out(const plant::Plant& plant, const Revision& revision) {
@@ -157,6 +163,10 @@ Digests lay_out(const plant::Plant& plant, const Revision& revision) {
         digests.emplace(folder / file.first, file.second);
       }
     }
+  }
+  for (const auto& [path, digest] : revision.projects) {
+    if (revision.texts.contains(digest))
+      digests.emplace((plant.file.parent_path() / path).lexically_normal(), digest);
   }
   return digests;
 }

@@ -16,8 +16,8 @@ std::filesystem::path within_plant(const plant::Plant& plant, const std::filesys
 std::string path_in(const plant::Plant& plant, const std::filesystem::path& path);
 /// The files and folders that the description names as programs.
 std::set<std::filesystem::path> entries_of(const plant::Plant& plant);
-/// What those folders hold now. Throws InputError.
-Folders folders_of(const plant::Plant& plant);
+/// Gives the revision the `folders` and `projects` that are there now. Throws InputError.
+void note_folders(const plant::Plant& plant, Revision& revision);
 
 /// The digest of each file, by its path.
 using Digests = std::map<std::filesystem::path, std::string>;

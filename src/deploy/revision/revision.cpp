@@ -46,10 +46,6 @@ constexpr std::string_view kBulkBegins = "\n\x28\xB5\x2F\xFD";
 constexpr int kFirstFormat = 1;
 constexpr std::size_t kMaxFileBytes = st::kMaxExportBytes;
 
-std::string digest_of(std::string_view text) {
-  return blake2b<crypto_generichash_BYTES_MIN>(text);
-}
-
 std::vector<std::uint8_t> numbers_of(const Placement& placement) {
   std::vector<std::uint8_t> numbers(placement.seats.size());
   std::iota(numbers.begin(), numbers.end(), 0);
@@ -140,6 +136,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.reseated_in.empty()) head["reseated_in"] = revision.reseated_in;
   if (!revision.left_in_epoch.empty()) head["left_in_epoch"] = revision.left_in_epoch;
   if (revision.folders) head["folders"] = *revision.folders;
+  if (!revision.projects.empty()) head["projects"] = revision.projects;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
   put_level(head, "rules", revision.rules);
   put_level(head, "level", revision.level);
@@ -193,6 +190,7 @@ void read_head(const Json& json, Revision& revision) {
   read_old_marks(json, revision);
   if (json.contains("left_in_epoch")) json["left_in_epoch"].get_to(revision.left_in_epoch);
   if (json.contains("folders")) revision.folders = json["folders"].get<Folders>();
+  if (json.contains("projects")) json["projects"].get_to(revision.projects);
   if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);
 }
 
@@ -468,6 +466,15 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
 void Revision::take(const Revision& other, const std::string& controller) {
   const Sources& sources = controllers[controller] = other.controllers.at(controller);
   for (const auto& [name, digest] : sources.files) texts.emplace(digest, other.texts.at(digest));
+}
+
+void Revision::take_folders(const Revision& other) {
+  folders = other.folders;
+  for (const auto& [path, digest] : other.projects) {
+    if (!other.texts.contains(digest)) continue;
+    projects[path] = digest;
+    texts.emplace(digest, other.texts.at(digest));
+  }
 }
 
 std::string origin_of(const plant::Plant& plant) {

@@ -118,6 +118,9 @@ struct Revision {
   std::map<std::string, std::string> texts;
   /// Nothing, if a release up to 0.7.0 recorded it, or if its programs came from the hosts.
   std::optional<Folders> folders;
+  /// The digest of each TwinCAT project in those folders, by its path. Only a pull needs them, so a
+  /// Share lacks their texts.
+  std::map<std::string, std::string> projects;
 
   /// The text. Empty in format 1, whose processes go by their own files, and for a Share
   /// that has it already.
@@ -134,6 +137,8 @@ struct Revision {
   void take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes);
   /// Takes over what `other` has for that controller.
   void take(const Revision& other, const std::string& controller);
+  /// The same for `folders` and `projects`.
+  void take_folders(const Revision& other);
 };
 
 /// What one host needs of a revision. Of a large one, it is given no more.

@@ -34,7 +34,7 @@ Files from_files(const plant::Plant& plant, std::string description) {
   files.revision.description = std::move(description);
   files.programs = plant::check_programs(plant);
   files.revision.take_files(plant, plant.all_controllers());
-  files.revision.folders = folders_of(plant);
+  note_folders(plant, files.revision);
   return files;
 }
 
@@ -108,7 +108,8 @@ Revision rolled_back(const Archive& archive, std::uint64_t goal, const Revision&
 /// Leaves out the sources of controllers that the plant does not have.
 Revision narrowed(const Revision& revision, const plant::Plant& plant) {
   Revision part{.rules = revision.rules, .description = revision.description};
-  part.folders = revision.folders.value_or(Folders());
+  part.take_folders(revision);
+  if (!part.folders) part.folders.emplace();
   for (const plant::Controller& controller : plant.controllers) {
     if (revision.controllers.contains(controller.name)) part.take(revision, controller.name);
   }

@@ -106,7 +106,7 @@ bool is_passed_over(const fs::path& path) {
 }
 
 /// Adds the links to folders, which it does not follow, to `links`.
-std::set<fs::path> files_in(const fs::path& folder, std::vector<fs::path>& links) {
+std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& links) {
   std::set<fs::path> files;
   std::size_t seen = 0;
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
@@ -131,6 +131,11 @@ std::set<fs::path> files_in(const fs::path& folder, std::vector<fs::path>& links
       links.push_back(entry->path());
     }
   }
+  return files;
+}
+
+std::set<fs::path> files_in(const fs::path& folder, std::vector<fs::path>& links) {
+  std::set<fs::path> files = all_files_in(folder, links);
   drop_excluded(files);
   return files;
 }
@@ -181,6 +186,16 @@ std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths) try {
   }
   for (const fs::path& link : links) require_all_taken(link, files);
   return files;
+} catch (const fs::filesystem_error& error) {
+  throw InputError(error.what());
+}
+
+std::vector<fs::path> twincat_projects_in(const fs::path& folder) try {
+  std::vector<fs::path> projects;
+  std::vector<fs::path> links;
+  std::ranges::copy_if(all_files_in(folder, links), std::back_inserter(projects),
+                       is_twincat_project);
+  return projects;
 } catch (const fs::filesystem_error& error) {
   throw InputError(error.what());
 }

@@ -9,6 +9,9 @@ namespace vplc::st {
 /// Throws InputError.
 std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths);
 
+/// Each .plcproj in the folder and below it. Throws InputError.
+std::vector<std::filesystem::path> twincat_projects_in(const std::filesystem::path& folder);
+
 /// A folder in which a host keeps its copy of one deployed file, under the user's name for it.
 bool is_deployed_copy(const std::filesystem::path& folder);
 

@@ -114,6 +114,19 @@ class EtcdTest(WithEtcd, RunningTest):
         self.start_etcd()
 
 
+class FirstRevisionTest(TwoFoldersCase):
+    def test_an_older_copy_does_not_undo_the_only_revision(self):
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        self.edit(self.ben / "tank/main.st", "7", "8")
+        self.assert_refused(self.ben, "cap.st: revision 1")
+        self.assertIn("cap.st.running", self.pull(self.ben, status=1))
+        self.assert_refused(self.ben, "cap.st: revision 1")
+        (self.ben / "cap.st.running").replace(self.ben / "cap.st")
+        self.pull(self.ben, "--keep", "tank/main.st")
+        self.deploy(self.ben)
+
+
 class StoppedTest(TwoFoldersCase):
     def setUp(self):
         """Both are based on revision 1, and Anna has then deployed a limit of 50."""
@@ -195,6 +208,25 @@ class StoppedTest(TwoFoldersCase):
         self.pull(self.ben, "--keep", "tank/main.st")
         self.assertIn("50", (self.ben / "cap.st").read_text())
         self.assertIn("8", (self.ben / "tank/main.st").read_text())
+
+    def test_a_bench_with_more_revisions_hides_no_news(self):
+        self.edit(self.ben / "plant.toml", "../revisions", "bench")
+        for speed in (7, 8, 9):
+            self.edit(self.ben / "tank/main.st", f":= {speed};", f":= {speed + 1};")
+            self.deploy(self.ben)
+        self.edit(self.ben / "plant.toml", "bench", "../revisions")
+        self.assert_refused(self.ben, "cap.st: revision 2")
+
+    def test_a_pull_brings_a_twincat_project_and_deletes_no_file_that_it_excludes(self):
+        project = ('<Project><ItemGroup><Compile Include="old.st"><ExcludeFromBuild>{}'
+                   "</ExcludeFromBuild></Compile></ItemGroup></Project>")
+        for excluded in ("true", "false"):
+            self.put(self.anna / "tank/Tank.plcproj", project.format(excluded))
+            self.deploy(self.anna)
+            self.pull(self.ben)
+            self.assertEqual((self.ben / "tank/Tank.plcproj").read_text(), project.format(excluded))
+            self.assertEqual((self.ben / "tank/old.st").read_text(), BLOCK.format("Old"))
+            self.assert_up_to_date(self.ben)
 
     def test_a_folder_with_no_base_may_be_older_than_all_revisions(self):
         (self.ben / ".plant.toml.base").unlink()

@@ -41,18 +41,19 @@ bool Exclusions::has_file(fs::path path) const {
   return false;
 }
 
+Exclusions exclusions_of(const fs::path& project, const std::string& content) try {
+  Exclusions excluded;
+  excluded.read(plain_text(content, project.string()), 0);
+  return excluded;
+} catch (const CompileError& error) {
+  throw InputError(fmt::format("{}:{}: {}", project.string(), error.position.line, error.message));
+}
+
 void drop_excluded(std::set<fs::path>& files) {
   std::vector<fs::path> projects;
   std::ranges::copy_if(files, std::back_inserter(projects), is_twincat_project);
   for (const fs::path& project : projects) {
-    Exclusions excluded;
-    const std::string content = read_file(project, kMaxExportBytes);
-    try {
-      excluded.read(plain_text(content, project.string()), 0);
-    } catch (const CompileError& error) {
-      throw InputError(
-          fmt::format("{}:{}: {}", project.string(), error.position.line, error.message));
-    }
+    const Exclusions excluded = exclusions_of(project, read_file(project, kMaxExportBytes));
     std::erase_if(files, [&](const fs::path& file) {
       return excluded.has_file(file.lexically_relative(project.parent_path()));
     });

@@ -27,6 +27,9 @@ class Exclusions {
   std::set<std::string> members_;
 };
 
+/// Those of one .plcproj, which has that `content`. Throws InputError.
+Exclusions exclusions_of(const std::filesystem::path& project, const std::string& content);
+
 /// Removes the files that a .plcproj among them excludes. That stays only if it excludes members,
 /// which the compiler must then know. Throws InputError.
 void drop_excluded(std::set<std::filesystem::path>& files);
