@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 76
+## Open: 70
 
 ### Access
 
@@ -16,20 +16,17 @@
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
-- [A shutdown says that a host which has ended may still be running](shutdown-misses-a-hosts-answer.md)
 
 ### Deploys
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
-- [A folder that cannot tell its base can undo a change](folder-that-cannot-tell-its-base.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
-- [A stop that waits for the program does not outlast a deploy or a restart](stop-press-does-not-outlast-a-deploy.md)
 
 ### Devices and fields
 
@@ -52,7 +49,6 @@
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
-- [A pull knows only the files that were compiled](pull-knows-only-compiled-files.md)
 - [Some meanings of TwinCAT have no recording](some-meanings-of-twincat-have-no-recording.md)
 - [Some values differ from Beremiz's](some-values-differ-from-beremizs.md)
 
@@ -72,12 +68,10 @@
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)
 - [A resume needs `--force` though nothing was lost](needless-forced-resumes.md)
-- [After the commit, a host of 0.7.0 refuses a resume and blames the others](old-host-refuses-a-resume.md)
 - [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
 
 ### Status and history
 
-- [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 
 ### Takeovers
@@ -126,7 +120,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 733
+## Closed: 739
 
 ### Access
 
@@ -258,6 +252,7 @@
 - [A restarted host served an undeployed `\[\[expose\]\]`](restarted-host-serves-undeployed-map.md)
 - [A spare that had once been silent was passed over, however long it had been back](returned-spare-is-not-asked.md)
 - [`SHR(a + b, 1)` wraps the sum first](shift-of-sum-wraps-early.md)
+- [A shutdown says that a host which has ended may still be running](shutdown-misses-a-hosts-answer.md)
 - [A pulled cable was blamed on the broker's access list](silent-broker-blamed-on-access.md)
 - [A silent name server delayed a host's stop](silent-name-server-delays-host-stop.md)
 - [A dead spare throttled writes with a client's own id](silent-spare-throttles-writes.md)
@@ -317,6 +312,7 @@
 - [A hyphen in a file's name spoils tags and the backup](file-name-spoils-a-tag.md)
 - [A variable that gets its first address overwrites a retained one](first-address-covers-a-retained-value.md)
 - [One flipped bit in a copy of a revision drove another output](flipped-bit-in-a-kept-revision.md)
+- [A folder that cannot tell its base can undo a change](folder-that-cannot-tell-its-base.md)
 - [A deploy moved a force to another variable](force-moves-with-an-alias.md)
 - [A former host that could start nothing held up a boot without etcd](former-host-holds-up-boot.md)
 - [A hidden flag does not share its variable's retention](hidden-flag-lacks-its-variables-retention.md)
@@ -378,6 +374,7 @@
 - [With etcd down, a command or a field went by another plant's revision](plants-share-a-cached-revision.md)
 - [A revision that prepares a deploy starts the old program under its new meaning](preparatory-revision-approves-a-meaning.md)
 - [A whole backup kept hosts from starting](program-folder-takes-in-a-whole-backup.md)
+- [A pull knows only the files that were compiled](pull-knows-only-compiled-files.md)
 - [A rebuild with etcd numbers couplers' places afresh](rebuild-with-etcd-renumbers-places.md)
 - [A plant that was rebuilt from a backup had a controller stopped](rebuilt-plant-begins-stopped.md)
 - [A rebuilt plant was lost if a deploy came before its first start](rebuilt-plant-is-lost-after-deploy.md)
@@ -422,6 +419,7 @@
 - [A stop waited for etcd, or was refused beside many writes](stop-is-held-up-or-refused.md)
 - [A controller with no running copy cannot be stopped](stop-of-a-lost-controller.md)
 - [A stopped controller made its hosts think that they lacked a revision](stop-passes-for-a-revision.md)
+- [A stop that waits for the program does not outlast a deploy or a restart](stop-press-does-not-outlast-a-deploy.md)
 - [The old program runs after a deploy with `--stopped`, if etcd is down at the start](stopped-deploy-and-late-etcd.md)
 - [`--stopped` gives a lost controller an unattended restart](stopped-deploy-restarts-a-lost-machine.md)
 - [`deploy --stopped` took another program at a host's port for that host, frozen](taken-port-counts-as-frozen-host.md)
@@ -734,6 +732,7 @@
 - [A restart cleared a fault](n81-restart-clears-fault.md)
 - [A new `data` folder lost every retained value](new-data-folder-loses-values.md)
 - [A resume counts a controller's new hosts among the disks that had its writes](new-hosts-counted-as-disks.md)
+- [After the commit, a host of 0.7.0 refuses a resume and blames the others](old-host-refuses-a-resume.md)
 - [An old log passed for the latest if the clock was behind at the copy](old-log-passes-when-clock-is-behind.md)
 - [A host that was removed long ago counted as a missing disk](old-removal-counts-again.md)
 - [One slow or hung disk of three blocks every write and stop](one-slow-disk-blocks-writes.md)
@@ -785,6 +784,7 @@
 - [`vplc status` took over a second, and showed a slow host as down](kb32-slow-status.md)
 - [A kept capture could lack its event, or be counted for each host](kept-capture-is-miscounted.md)
 - [`latch` drops the edges of a short halt](latch-drops-edges-of-a-short-halt.md)
+- [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
 - [The metrics lacked a cut-off host, and kept the lock of a removed coupler](metrics-differ-from-status.md)
 - [The edge node flapped for ever, with no lasting alarm](n102-edge-node-flaps.md)
 - [A line that halted for its standby had no alert and no event](n107-halt-for-standby-is-untold.md)

@@ -38,8 +38,26 @@ int start() {
   return kDone;
 }
 
+/// The others ignore such a host, so its reasons and theirs would blame hosts that are up.
+void require_no_outdated_host(const Session& session, const plant::Controller& controller) {
+  const client::PlantStatus status = session.client.status_of(controller.seats);
+  Level level = Level::k0_7;
+  for (const auto& report : status.hosts) level = report ? std::max(level, report->level) : level;
+  for (const std::uint32_t host : controller.seats) {
+    const std::optional<client::HostReport>& report = status.hosts[host];
+    if (!report || report->newest_level >= level) continue;
+    throw std::runtime_error(
+        fmt::format("{} runs vplc {}, though the upgrade is committed, so it can take no part in a "
+                    "resume. Install the new release there, and resume again",
+                    session.plant.hosts[host].name, report->release));
+  }
+}
+
 client::Reply ask_to_resume(const Session& session, std::uint32_t controller) {
-  return require_done(session.client.resume(controller, client::kCallTimeout, how));
+  client::Reply reply = session.client.resume(controller, client::kCallTimeout, how);
+  if (reply.result == client::Result::unavailable || reply.result == client::Result::refused)
+    require_no_outdated_host(session, session.plant.controllers[controller]);
+  return require_done(reply);
 }
 
 /// A host stays at its revision while a controller runs there that the next would take from it. So

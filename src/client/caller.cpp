@@ -124,15 +124,16 @@ Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted
   const std::vector<std::uint32_t> host{call.subject};
   Instant probe_at = Instant::clock::now() + kProbeEvery;
   bool silent = false;
-  // A host that shuts down can answer and exit during a probe, and that answer must still be read.
-  bool forgives_probe = call.verb == Verb::shutdown;
   Transport transport(plant_, credentials_);
   Reply reply = Search(plant_, transport, call, host, 0, {deadline, deadline}).run(transport, [&] {
+    // A host can answer and exit during a probe, so the search looks once more after one that
+    // fails.
+    if (silent) return false;
     if (Instant::clock::now() >= probe_at) {
-      silent = !answers(call.subject) && !std::exchange(forgives_probe, false);
+      silent = !answers(call.subject);
       probe_at = Instant::clock::now() + kProbeEvery;
     }
-    return !silent && wanted();
+    return wanted();
   });
   const bool unanswered = reply.result == Result::unavailable || reply.result == Result::unknown;
   reply.settled = unanswered && (silent || Instant::clock::now() < deadline);

@@ -185,7 +185,9 @@ void Recorder::look_for_losses() try {
     const bool has_no_copy = seen.state == client::State::lost ||
                              (is_unknown && seen.unasked.empty() && seen.stranded.empty());
     if (!has_no_copy && !(is_unknown && sees_most)) continue;
-    const auto [first, fresh] = before.try_emplace(controller.name, time);
+    // A survey from before a start says nothing of the new run.
+    const std::string run = controller.name + ' ' + history_.state_of(run_topic(controller));
+    const auto [first, fresh] = before.try_emplace(run, time);
     missing_.insert(*first);
     if (fresh) continue;
     std::string message = has_no_copy ? "has no running copy" : "runs on no host that answers";

@@ -278,7 +278,11 @@ void SeatWatch::record_run(History& history, const Look& look, Duration settling
   if (given_up && !time) time = back;
   // An earlier release has added the fault's place.
   if (!time || (state == kFaulted && before.starts_with(kFaulted))) return;
-  history.record({change_of(look, before, state, *time), topic, state});
+  Event event = change_of(look, before, state, *time);
+  // Dated with the start, so that it hides no loss that another host has told of since.
+  if (event.kind.empty() && before.starts_with("started"))
+    event.time = history.log().topic(topic).time;
+  history.record({std::move(event), topic, state});
 }
 
 }  // namespace vplc::history

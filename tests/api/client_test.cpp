@@ -4,6 +4,7 @@
 #include <latch>
 #include <numeric>
 
+#include "api/departure.hpp"
 #include "api/raw_client.hpp"
 #include "api/served_plant.hpp"
 #include "plant/keys/certificate.hpp"
@@ -97,6 +98,26 @@ TEST_F(ClientTest, AControllerThatMayRunOnASilentHostIsNotCalledLost) {
   freeze(0);
   EXPECT_THAT(client_.read(kMixer, {"Target"}, std::chrono::seconds(2)),
               fails(client::Result::unavailable, "a could not be asked"));
+}
+
+TEST_F(ClientTest, AnAnswerThatComesDuringAProbeWhichFailsIsRead) {
+  Departure departure;
+  std::latch answered(1);
+  const auto answer_and_fall_silent = [&] {
+    if (departure.ordered_by()) {
+      departure.conclude({.result = client::Result::done});
+      answered.wait();
+    }
+    return std::string();
+  };
+  servers_[0].emplace(plant_, 0, std::make_unique<FakeHost>(plant_, mixer_, 0), false,
+                      std::vector<std::function<std::string()>>{answer_and_fall_silent}, nullptr,
+                      &departure);
+  const client::Reply reply = client_.shut_down(0, kPatient);
+  answered.count_down();
+  departure.conclude({});
+  servers_[0].reset();
+  EXPECT_TRUE(reply.done()) << reply.message;
 }
 
 TEST_F(ClientTest, BadInputIsNamedAndChangesNothing) {

@@ -152,6 +152,21 @@ TEST_F(HistoryTest, APrimaryThatOthersGaveUpSaysThatItRuns) {
   EXPECT_THAT(told(events()), ElementsAre("lost: is gone", "running: has a primary again"));
 }
 
+TEST_F(HistoryTest, ALossThatIsToldJustAfterAStartIsEnded) {
+  seat_.state = RunState::starting;
+  seat_.started = wire::Epoch{8};
+  look(a_, on_a_, 100ms);
+  seat_.state = RunState::protected_;
+  look(a_, on_a_);
+  b_.record({{.kind = "lost", .controller = "filler", .message = "is gone", .time = start_ + 56ms},
+             run_topic(plant_.controllers.front()),
+             "lost"});
+  a_.log().add(lines_of(b_));
+  look(a_, on_a_, 3s);
+  EXPECT_THAT(told(events()), ElementsAre("started: started from initial values", "lost: is gone",
+                                          "running: has a primary again"));
+}
+
 TEST_F(HistoryTest, AnEventKeepsItsTimeAfterOneFromAClockThatWasAhead) {
   a_.record({{.kind = "waiting", .time = start_ + 24h}, "run/filler", "waiting"});
   b_.log().add(lines_of(a_));

@@ -228,6 +228,26 @@ class Deployed(LineCase):
         self.launch(VPLC, "host3")
         self.expect(starts=1, edition=2)
 
+    def test_a_resume_after_the_commit_names_the_host_that_runs_the_release(self):
+        self.roll(VPLC, *HOSTS)
+        self.end("host1")
+        shutil.copytree(self.folder / "data" / "host1", self.folder / "old")
+        self.launch(VPLC, "host1")
+        self.wait_until_whole()
+        self.commit()
+        self.end(*HOSTS, by=signal.SIGKILL)
+        shutil.rmtree(self.folder / "data" / "host1")
+        (self.folder / "old").rename(self.folder / "data" / "host1")
+        for host in HOSTS:
+            self.launch(RELEASED if host == "host1" else VPLC, host)
+        self.wait_for_hosts()
+        said = self.run_vplc("resume", self.plant, "line", statuses=(1,)).stderr
+        self.assertIn("host1 runs vplc 0.7.0, though the upgrade is committed", said)
+        self.end("host1")
+        self.launch(VPLC, "host1")
+        self.wait_for(lambda: self.try_vplc("resume", self.plant, "line").returncode == 0,
+                      "the resume")
+
 
 class NewDemands(LineCase):
     """It has a ring of links, which the newest rules refuse."""

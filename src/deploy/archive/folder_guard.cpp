@@ -69,7 +69,8 @@ StoredSignature FolderGuard::signature_of(std::uint64_t number, std::string_view
 }
 
 bool FolderGuard::lists(std::string_view text) const {
-  return has_mark() && read_file(mark_, kMaxMarkBytes).find(long_digest_of(text)) != std::string::npos;
+  return has_mark() &&
+         read_file(mark_, kMaxMarkBytes).find(long_digest_of(text)) != std::string::npos;
 }
 
 bool FolderGuard::has_mark() const {

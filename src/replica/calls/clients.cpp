@@ -391,8 +391,9 @@ void Clients::follow_presses(Image& image, bool ran) {
     entry.is_pressing = goes_on && presses.is_held();
     // A stop stays until the program runs, but no deploy or start carries it, so it is not
     // confirmed.
-    const bool is_missed = request.repeated ? !entry.is_pressing && !was_seen(request, image.ledger())
-                                            : !goes_on && !presses_only_stops(request);
+    const bool is_missed = request.repeated
+                               ? !entry.is_pressing && !was_seen(request, image.ledger())
+                               : !goes_on && !presses_only_stops(request);
     if (!ran || is_missed) entry.refusal = Outcome::press_cut_short;
   }
 }
