@@ -95,10 +95,22 @@ A wrong guess was that the 124 reals out of range were still open, as the table 
 | `strings` is asked for only where it matters | To ask of every program with an umlaut would refuse those that only show a message, whose UTF-8 every client reads well. To assume the vendor's default would be a guess, and the recorded project itself has the other setting |
 | A shift of a plain number by a constant counts modulo 64 | Modulo 32 was tried first, and broke `SHL(1, 40)` into a `DWORD`, which CODESYS works out as 0 |
 | The eighth digit is left | 1.2345679E-08 has it, and 0.0001234568, of the same digits, does not |
-| A `BOOL` above 1, and bytes after a closing zero, are left | Every read of a `BOOL` and every copy of a string would change, for code that relies on an accident. `vplc check` names the pointers and literals that lead there |
+| Bytes after a closing zero are copied | They were left at first, as an accident. But a telegram for a serial line is often a literal with `$00` in it. A variable is copied whole only in a program that indexes a string or takes an address, since no other can tell, so the others keep their ids |
 
 With the option off, 13 of the 16 recordings agree under `"windows-1252"`. The others differ only after the closing zero.
 With no `strings`, 51 of the programs are refused until it is chosen.
+
+## Why the rest stays
+
+The recordings were read once more for each difference that was left. The copy of a string had a rule, and is now followed. The whole comparison was not run again, so the counts above are from before that.
+
+| Difference | What the recordings show | Why vplc does not follow |
+|---|---|---|
+| Bytes after the zero of a result of `CONCAT`, `LEFT` or a conversion | Pieces of the recording process's addresses, and of earlier strings | They are old memory, and differ from run to run |
+| `STRING_TO_TIME('1500')` is 67 ms | One case, and no other bare number | No reading of the digits gives 67. To return it for all numbers, or 1.5 s, would be as much a guess as 0 |
+| An eighth digit | Three values have it: 123456792, 1.23456791E-8 and a ninth. 1.23456778E10 and a seventh have seven | The shortest text that reads back, a limit on the mantissa and the first digit each contradict one of these. A rule fitted to three values would change others that agree now |
+| Last digits, and the bits of a not-a-number | The results of one processor and its library | CODESYS itself gives others on another target. A standby must get the same bits as its primary, so vplc has one set |
+| A `BOOL` of 2 | `IF b` and `IF NOT b` are both taken, `b = TRUE` and `b = FALSE` both fail, and the tool cannot show the value | This one has a rule for operators. But timers, edges and outputs have no recording, and would get a value that is both on and off. It stays TRUE, and `vplc check` names each pointer that can make one |
 
 ## Real networks
 

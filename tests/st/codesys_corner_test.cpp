@@ -223,6 +223,29 @@ TEST(CodesysCorners, LeaveTheIdOfAProgramThatHasNone) {
             compile_text(source, codesys(Level::k0_7))->fingerprint());
 }
 
+TEST(CodesysCorners, OfBytesAfterAStringsZero) {
+  const std::string source =
+      program_of(
+          "frame : STRING(5) := 'a$00cde'; wide : WSTRING(5) := \"a$0000cde\"; w : WSTRING(9); i : "
+          "INT; "
+          "b : Pass; s : ARRAY[1..8] OF STRING(9) := [8('ZZZZZZZZZ')]; cut : STRING(3); "
+          "third : ARRAY[1..8] OF BYTE; edge : ARRAY[1..4] OF WORD; END_VAR "
+          "VAR CONSTANT K : STRING(4) := 'a$00k';",
+          "s[1] := frame; s[2] := 'a$00l'; s[3] := K; b(In := frame, Out => s[4]); s[5] := "
+          "Same(frame); s[6] := Same('a$00m'); s[7] := CONCAT(frame, ''); s[8] := 'a'; cut := "
+          "frame; w := wide; FOR i := 1 TO 8 DO third[i] := s[i][2]; END_FOR; edge[1] := s[1][5]; "
+          "edge[2] := s[1][6]; edge[3] := cut[2]; edge[4] := w[2];") +
+      "FUNCTION Same : STRING(5) VAR_INPUT In : STRING(5); END_VAR Same := In; END_FUNCTION "
+      "FUNCTION_BLOCK Pass VAR_INPUT In : STRING(5); END_VAR VAR_OUTPUT Out : STRING(5); END_VAR "
+      "Out := In; END_FUNCTION_BLOCK";
+  Machine present(source, codesys());
+  Machine earlier(source, codesys(Level::k0_7));
+  ASSERT_EQ(present.scan() + earlier.scan(), "");
+  EXPECT_EQ(present.get_all("third edge"), "[99, 108, 107, 99, 99, 109, 90, 90] [0, 90, 99, 99]");
+  EXPECT_EQ(earlier.get("third"), "[90, 90, 90, 90, 90, 90, 90, 90]");
+  EXPECT_THAT(present.program().changes(), Contains(HasSubstr("what follows its zero")));
+}
+
 TEST(CodesysCorners, ThatAreNotFollowedAreNamed) {
   const auto named = [](std::string_view body) {
     return Machine(program_of("b : ARRAY[1..2] OF BOOL; y : BYTE; s : STRING; pb : POINTER TO "
@@ -233,8 +256,7 @@ TEST(CodesysCorners, ThatAreNotFollowedAreNamed) {
   };
   EXPECT_THAT(named("py := ADR(b);"), HasSubstr("more than 1"));
   EXPECT_THAT(named("pb := py;"), HasSubstr("more than 1"));
-  EXPECT_THAT(named("s := 'a$00b';"), HasSubstr("ends at its zero"));
-  EXPECT_EQ(named("pb := ADR(b); py := ADR(y); py := ADR(s); pb := NULL; s := 'a$00';"), "");
+  EXPECT_EQ(named("pb := ADR(b); py := ADR(y); py := ADR(s); pb := NULL; s := 'a$00b';"), "");
 }
 
 std::string text_by(Strings strings, std::string_view body) {

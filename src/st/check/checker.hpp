@@ -95,6 +95,8 @@ class Checker {
     std::set<Position> wide_literals;
     bool counts = false;   ///< Something goes by the bytes of a STRING.
     bool narrows = false;  ///< Something makes a STRING of a WSTRING.
+    /// The first place in those files that copies a string variable.
+    std::optional<Position> copy;
   };
 
   /// A call's arguments, with EN and ENO set apart.
@@ -211,6 +213,8 @@ class Checker {
 
   // codesys_text.cpp
   Expression string_literal(const syntax::Expression& source);
+  /// Gives a constant that is about to be stored what `source` has after its closing zero.
+  Expression with_tail(Expression value, const syntax::Expression& source);
   void note_text_use(const Expression& value);
   void note_text_use(const StandardFunction& function, const StandardCall& call);
   void note_text_use(const Expression& value, const Type& receiver);

@@ -35,17 +35,41 @@ Expression Checker::string_literal(const syntax::Expression& source) {
   Bytes stored(type.size);
   store(type, {.bytes = bytes}, stored);
   Expression value = make_constant(type, load(type, stored), source.position);
-  if (depends && bytes.find_first_not_of('\0', value.value.bytes.size()) != std::string::npos) {
-    diagnostics_.note_unconfirmed(source.position,
-                                  "this text ends at its zero, and CODESYS also copies what "
-                                  "follows; keep such data in an array of bytes");
-  }
   if (depends && leaves_ascii(value))
     (width == 1 ? text_uses_.literals : text_uses_.wide_literals).insert(source.position);
   return value;
 }
 
+Expression Checker::with_tail(Expression value, const syntax::Expression& source) {
+  if (given_ || !value.type->is(Kind::string) || !has_codesys_corners(source.position))
+    return value;
+  if (!value.is_constant()) {
+    if (!text_uses_.copy && (is_place(value) || value.op == Op::call))
+      text_uses_.copy = source.position;
+    return value;
+  }
+  std::string whole;
+  if (source.form == syntax::Form::string) {
+    whole = read_string(source.text, source.position, dialect_.strings);
+  } else if (source.form == syntax::Form::name || source.form == syntax::Form::member) {
+    const Bytes bytes = constant_bytes(designator(source)).value_or(Bytes());
+    if (!bytes.empty()) whole.assign(bytes.begin(), bytes.end() - value.type->character_size());
+  }
+  std::string& text = value.value.bytes;
+  if (!whole.starts_with(text) || whole.find_first_not_of('\0', text.size()) == std::string::npos)
+    return value;
+  diagnostics_.note_new_rule(source.position,
+                             "this now also copies what follows its zero, as in CODESYS");
+  text = std::move(whole);
+  return value;
+}
+
 void Checker::note_text_use(const Expression& value) {
+  // No other program could tell the difference.
+  module_.copies_whole_strings |=
+      has_codesys_corners(value.position) &&
+      (value.op == Op::index ? value.operands[0].type->is(Kind::string)
+                             : value.op == Op::address && !value.type->is_reference());
   if ((value.op == Op::index || value.op == Op::address) && is_narrow_string(value.operands[0]) &&
       (value.op == Op::index || !value.type->is_reference()))
     text_uses_.counts = true;
@@ -69,6 +93,11 @@ void Checker::note_text_use(const Expression& value, const Type& receiver) {
 }
 
 void Checker::require_strings() {
+  if (module_.copies_whole_strings && text_uses_.copy) {
+    diagnostics_.note_new_rule(*text_uses_.copy,
+                               "each copy of a string now includes what follows its zero, as in "
+                               "CODESYS");
+  }
   if (dialect_.strings != Strings::unstated) return;
   std::set<Position> open;
   if (text_uses_.counts) open.merge(text_uses_.literals);

@@ -283,7 +283,7 @@ Expression Checker::expression_as(const syntax::Expression& source, const Type& 
     value.type = &type.root();
     value.narrow_type = nullptr;
   }
-  return convert(std::move(value), type);
+  return with_tail(convert(std::move(value), type), source);
 }
 
 Expression Checker::designator(const syntax::Expression& source) {

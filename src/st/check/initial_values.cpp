@@ -208,7 +208,7 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     if (!given.is_constant() && starts_late_ != nullptr && !type.holds_instances &&
         can_start_from(given))
       return leave_to_code();
-    return store(type, require_constant(std::move(given), value.position), bytes);
+    return store(type, require_constant(with_tail(std::move(given), value), value.position), bytes);
   }
   if (type.fields == nullptr)
     fail(value.position, "expected {}, but this is a structure", type.name);

@@ -212,8 +212,10 @@ struct Module {
   std::map<const Variable*, std::uint32_t> lent;
   bool follows_pointers = false;  ///< With `^` or an index.
   bool has_views = false;         ///< A plain pointer is among them, and may lead anywhere.
-  bool has_phases = false;        ///< Some task is not due in the first scan.
-  bool counts_scans = false;      ///< Some task is not due in every scan.
+  /// A copy of a string includes what follows its closing zero, as in CODESYS.
+  bool copies_whole_strings = false;
+  bool has_phases = false;    ///< Some task is not due in the first scan.
+  bool counts_scans = false;  ///< Some task is not due in every scan.
   /// `scan` and all that it can reach, each after those that it calls. Those of a cycle are
   /// together.
   std::vector<const Pou*> call_order;

@@ -18,7 +18,7 @@ std::string Emitter::call(const Expression& source) {
     if (parameter.storage == Storage::local || parameter.storage == Storage::reference) {
       passed[&parameter] = pass(argument, has_calls);
     } else {
-      const std::string given = value(argument.operands[0]);
+      const std::string given = copied(argument.operands[0]);
       write(instance && parameter.storage == Storage::member ? member_place(*instance, parameter)
                                                              : variable_place(parameter),
             given);
@@ -102,8 +102,7 @@ std::string Emitter::pass(const Expression& argument, bool calls_follow) {
     if (type.size <= kSmallBytes) mark(target);
     return "(void *)&" + target.lvalue;
   }
-  std::string text = value(given);
-  if (calls_follow || type.is_scalar()) text = hold(text, *given.type);
+  const std::string text = copied(given, calls_follow || type.is_scalar());
   return type.is_scalar() || type.is(Kind::string) ? text : "&" + text;
 }
 
@@ -120,7 +119,7 @@ std::string Emitter::pass_open_array(const Type& parameter, const Place& array) 
 void Emitter::deliver(const Expression& output, std::string produced) {
   const Place target = checked_place(output.operands[0]);
   produced_ = std::move(produced);
-  const std::string result = value(output.operands[1]);
+  const std::string result = copied(output.operands[1]);
   if (target.type->class_mark != 0) return copy_instance(target, result);
   write(target, result);
 }

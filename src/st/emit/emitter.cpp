@@ -164,7 +164,8 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
     lent_[&variable] = loans_.at(pou_).offset + lent_bytes_ - type.size;
   if (variable.section == Section::input) {
     if (type.is_scalar() || type.is(Kind::string)) {
-      if (type.is(Kind::string) && variable.address_taken) initialise(local, Bytes(type.size));
+      if (type.is(Kind::string) && (variable.address_taken || module_.copies_whole_strings))
+        initialise(local, Bytes(type.size));
       write(local, parameter);
       return fmt::format(", {} {}", types_.value(type), parameter);
     }

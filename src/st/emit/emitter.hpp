@@ -162,6 +162,8 @@ class Emitter {
   /// A place that is known to lie in the image.
   Place checked_place(const Expression& source);
   std::string read(const Place& place);
+  /// As `value`, for one that is to be stored. See Module::copies_whole_strings.
+  std::string copied(const Expression& source, bool is_held = false);
   void write(const Place& place, std::string_view value);
   void initialise(const Place& place, const Bytes& bytes);
   void mark(const Place& place);

@@ -1,6 +1,7 @@
 // A scalar's value is a C value, a string's is a view, and any other is a C lvalue.
 #include "base/error.hpp"
 #include "st/calendar.hpp"
+#include "st/check/operations.hpp"
 #include "st/emit/emitter.hpp"
 
 namespace vplc::st {
@@ -95,6 +96,21 @@ std::string Emitter::hold(std::string_view value, const Type& type) {
   const Place copy = scratch(type);
   write(copy, value);
   return read(copy);
+}
+
+std::string Emitter::copied(const Expression& source, bool is_held) {
+  const Type& type = *source.type;
+  // Only these have no stale bytes after the zero. Both functions take the same arguments.
+  constexpr std::string_view kUpToZero = "read_text";
+  const bool is_whole = module_.copies_whole_strings &&
+                        (is_place(source) || source.op == Op::call || source.op == Op::produced);
+  const auto widened = [&](std::string text) {
+    return is_whole && text.starts_with(kUpToZero) ? text.replace(0, kUpToZero.size(), "view")
+                                                   : text;
+  };
+  std::string text = widened(value(source));
+  if (!is_held || (source.is_constant() && module_.copies_whole_strings)) return text;
+  return widened(hold(text, type));
 }
 
 std::string Emitter::intrinsic(const Expression& source) {

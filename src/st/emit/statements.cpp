@@ -100,8 +100,7 @@ void Emitter::statement(const Statement& source) {
   switch (source.kind) {
     case StatementKind::assignment: {
       const Expression& target = source.operands[0];
-      std::string result = value(source.operands[1]);
-      if (target.has_call) result = hold(result, *source.operands[1].type);
+      const std::string result = copied(source.operands[1], target.has_call);
       if (target.type->class_mark != 0) return copy_instance(checked_place(target), result);
       return write(checked_place(target), result);
     }
