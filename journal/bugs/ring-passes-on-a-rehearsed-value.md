@@ -1,7 +1,7 @@
 # A ring passes on a value that no scan had
 
 - **Ids.** core3 2, fixes1 6
-- **State.** Open only for a ring that release 0.7.0 deployed, or that runs from files which nobody checked. Check and deploy [refuse such rings](../link-rings.md).
+- **State.** Open only for a ring that release 0.7.0 ran. Check, deploy and the hosts of a new plant [refuse such rings](../link-rings.md).
 - **Found by** a model tester of the core.
 - **How it showed.** An eye was lit only during a rehearsal. The next controller ran on that count, and then got a lower one.
 - **Cause.** The first real scan of [a ring](ring-starts-on-old-values.md) takes rehearsed values, and the sender's inputs can change before its own first scan.

@@ -8,6 +8,7 @@
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/archive/field_signs.hpp"
 #include "deploy/rollout/commit.hpp"
+#include "plant/description/link_rings.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -91,6 +92,11 @@ int show() {
                           : ". Each host can still go back to its earlier release");
   for (const std::string& line : progress.obstacles()) fmt::print("In the way: {}.\n", line);
   if (is_committed) print_unswitched(progress);
+  if (const std::string ring = plant::describe_ring(plant); !ring.empty()) {
+    fmt::print(
+        "warning: {}. Until that is deployed, the ring can start on values that no scan had\n",
+        ring);
+  }
   fmt::print("Next step: {}.\n", next_step(progress, plant.hosts.size(), is_committed,
                                            is_deployed ? plant.rules : level));
   survey.require_no_doubt();

@@ -34,8 +34,14 @@ watchdog = "20s"
 class RingCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM, TABLES)
-        # Hosts run what `vplc check` refuses.
         self.rewrite_plant(self.plant.read_text() + RING)
+
+    def start(self, *words, **options):
+        if words[0] == "up":
+            # With keys of 0.7.0 and no host, a revision gets the rules of that release.
+            (self.folder / "keys/plant.id").write_text("ab" * 16)
+            self.run_vplc("deploy", self.plant, "--stopped")
+        return super().start(*words, **options)
 
     def let_cell_scan(self, count):
         goal = self.status_of("cell")["cycle"] + count

@@ -266,6 +266,7 @@ class NewDemands(LineCase):
 
     def test_they_and_new_keys_begin_with_the_first_deploy_after_the_commit(self):
         self.roll(VPLC, *HOSTS)
+        self.assertIn("warning: these links form a ring", self.upgrade())
         self.run_vplc("backup", self.plant, "--all", self.folder / "backup")
         old = self.plant.read_text()
         with_new_key = old.replace('program = "half.st"', 'program = "half.st"\ntool = "codesys"')

@@ -27,6 +27,7 @@
 #include "os/clock.hpp"
 #include "os/log.hpp"
 #include "os/memory.hpp"
+#include "plant/description/link_rings.hpp"
 #include "plant/description/stand_in.hpp"
 #include "plant/description/stop_values.hpp"
 
@@ -185,6 +186,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
     throw;
   }
   if (number_ == 0) require_a_program(plant, seated_in(plant));
+  if (number_ == 0) plant::require_no_rings(plant);
 }
 
 void Installer::take_rules(const Revision& revision) {

@@ -100,20 +100,25 @@ void find_rings(Plant& plant) {
   }
 }
 
-void require_no_rings(const Plant& plant) {
+std::string describe_ring(const Plant& plant) {
   const auto member = std::ranges::find_if(
       plant.controllers, [](const Controller& each) { return each.ring != Ring(); });
-  if (plant.rules < Level::k0_8 || member == plant.controllers.end()) return;
+  if (member == plant.controllers.end()) return "";
   std::vector<std::string> lines = links_in(plant, member->ring);
   if (const std::size_t count = lines.size(); count > kMostListed) {
     lines.resize(kMostListed);
     lines.push_back(fmt::format("and {} more", count - kMostListed));
   }
-  throw InputError(fmt::format(
+  return fmt::format(
       "these links form a ring in which each controller waits for another's first scan:\n  {}\n"
       "Choose a controller to begin, and give each of its links here a `substitute` or a `valid` "
       "flag. A link with `hold_inputs` may have `initial` instead",
-      fmt::join(lines, "\n  ")));
+      fmt::join(lines, "\n  "));
+}
+
+void require_no_rings(const Plant& plant) {
+  if (plant.rules < Level::k0_8) return;
+  if (const std::string ring = describe_ring(plant); !ring.empty()) throw InputError(ring);
 }
 
 }  // namespace vplc::plant

@@ -9,7 +9,10 @@ namespace vplc::plant {
 /// Fills in the `ring` of each controller and link.
 void find_rings(Plant& plant);
 
-/// Throws InputError with the links of a ring, unless the plant has the rules of 0.7.0. Reading a
+/// The links of a ring, and how to mend it. Empty if there is none.
+std::string describe_ring(const Plant& plant);
+
+/// Throws InputError with that, unless the plant has the rules of 0.7.0. Reading a
 /// description does not do this, since commands must go on working beside a stored ring.
 void require_no_rings(const Plant& plant);
 

@@ -5,6 +5,11 @@ from ring_case import RingCase
 
 
 class RingTest(RingCase):
+    def test_no_host_of_a_new_plant_starts_it_from_files(self):
+        self.format_once(self.plant, "host1")
+        said = self.run_vplc("host", self.plant, "host1", statuses=(2,)).stderr
+        self.assertIn("these links form a ring", said)
+
     def test_the_sender_that_has_news_runs_first(self):
         self.restart_ring("cell")
         self.assertEqual(self.total("Changes"), 1)
