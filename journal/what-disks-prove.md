@@ -35,6 +35,20 @@ At first that held for `after_power_loss = "restart"` too. But servers seldom lo
 
 At first the mark went to every seat, as other receipts do. `confirm-mark-for-all` shows the fault: it replaces the spare's receipt for two disks, and both can then go back unseen.
 
+### Copies from before the others' end
+
+The mark covers copies from after the others' end, and receipts were thought to cover all from over two seconds before it. A model tester lost the stop with a 10 s old copy at a period of 1 s, where receipts came every 20 scans.
+So it did with a 20 s old copy of a host that became the standby 1.5 s before the end, which no receipt named yet. The model had hidden both: it assumed away every copy from before the mark.
+
+| Option | Result |
+|---|---|
+| Receipts every second, and at each pairing | Not built. The others can die before they have stored the one that names the newcomer, and the copy can then be of any age |
+| Spares confirm each receipt, and the next names them | Not built. It blames no sound disk, but needs a new record and twice the datagrams. And a copy from a host's downtime still passes if it boots just before the end |
+| A disk that is far behind the newest state casts doubt | Built. It needs no message to arrive, so lost receipts err towards a stop. The price is a stopped resume if a host was down when the power failed |
+
+Spares must then get receipts by time. Each second would add about a fifth to the datagrams of the 300-host plant, by a count on paper, so slow controllers send them every 2 s. The limit is 5 s, so that disks with syncs of 0.9 s cast no doubt.
+The simulator's disk never wrote a routine receipt unless something else made it flush, where a host writes at each beat. It does now.
+
 Couplers that stayed on are a further witness. If they are over 3 s ahead of the newest state, every disk has gone back or stopped saving, and the resume begins stopped.
 It is not refused, since disks that were merely full confirmed nothing.
 
@@ -53,11 +67,11 @@ A formatted log could also lose its mark once it meets a run that it did not beg
 
 ## What no rule can do
 
-These arguments are a model's, and await a second reader.
+These arguments are a model's. A second model read them against the code. They hold, except that "the others' last receipts" could be of any age, as told above.
 
 **All disks go back.** Copy every disk at time T. In one history the site loses power at T. In the other a write or stop follows, the site loses power, and the copies are put back.
 Disks and rebooted couplers are the same, and the first must be resumable. Hosts that were down from T on need no copy, which is why a write with `lacks_receipt` is not covered.
-The same goes for the last host's disk, if its copy is from before its mark and after the others' last receipts: the others died about then, so all disks are as at one moment.
+The same goes for the last host's disk, if its copy is from before its mark and not stale: the others died about then, so all disks are as at one moment.
 `limit-all-disks-back` and `limit-early-copy` are these two.
 
 **Cycles that fall.** A resume computes its cycle from the disks, the calendar and the couplers. If all three are as they truly were at an earlier resume, it gives that resume's number again.

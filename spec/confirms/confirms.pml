@@ -1,6 +1,7 @@
 /* What a plain resume makes of disks that are put back: src/replica/roles/receipts.cpp, and
- * Census::gone_back and Census::ran_on_one_disk. Seat 0 is the primary. Any other seat may become
- * its standby, or cease to be. The site loses power once, and some disks then get an older copy.
+ * Census::gone_back, Census::ran_on_one_disk and has_stale_disk. Seat 0 is the primary. Any other
+ * seat may become its standby, or cease to be. The site loses power once, and some disks then get
+ * an older copy.
  *
  * RESTARTS is `after_power_loss = "restart"`. Each NO_... setting takes one rule out. */
 
@@ -19,6 +20,7 @@
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
 #define ALONE 0
+#define SLACK 1 /* The cycles by which a disk may be behind, and not be stale. */
 
 typedef Disk { byte stored; byte receipt; byte named }
 Disk disk[SEATS], old[SEATS];
@@ -28,6 +30,8 @@ byte sent, sent_names; /* The latest receipt, which may be lost or late. */
 byte kept;             /* The latest that a third seat has said it has. */
 byte written, stopped; /* The cycles of a confirmed write, and of a stop on one disk. */
 byte alone_from;
+byte copied_in;        /* When the copy of seat 0 was taken, and whether it had the mark. */
+bool was_marked;
 bool keeps_write = true, keeps_stop = true;
 hidden Disk found[SEATS];
 hidden byte i, j, newest, gone_back, holders, doubts;
@@ -49,8 +53,15 @@ inline keep(s, receipt_cycle, names) {
 #elif defined(NO_MARK)
 #define MAY_COPY(s) (s != 0 || (standby == ALONE && disk[0].stored > alone_from))
 #else
-/* What vplc assumes: no copy is from the moments before a lone primary has marked its disk. */
-#define MAY_COPY(s) (s != 0 || (standby == ALONE && disk[0].receipt > alone_from))
+/* What vplc assumes: no copy is from the moments before a lone primary has marked its disk. One
+ * from earlier still is allowed, though every receipt may have been lost. */
+#define MAY_COPY(s) true
+#define WAS_EARLY (copied_in + SLACK < MAX(disk[1].stored, disk[SEATS - 1].stored))
+#define IS_ASSUMED_AWAY (HAS(copied, 0) && !was_marked && !WAS_EARLY)
+#endif
+
+#ifndef IS_ASSUMED_AWAY
+#define IS_ASSUMED_AWAY false
 #endif
 
 #ifdef NO_THIRD_SEAT
@@ -82,11 +93,16 @@ inline resume() {
     };
     doubts = doubts || (COUNT(found[i].named) == 1 && holders < 2)
   };
+#ifndef NO_STALE
+  for (i : 0 .. SEATS - 1) {
+    doubts = doubts || MAX(found[i].stored, found[i].receipt) + SLACK < newest
+  };
+#endif
 #ifdef RESTARTS
   doubts = false;
 #endif
   keeps_write = COUNT(gone_back) >= 2 || newest >= written;
-  keeps_stop = gone_back != 0 || doubts || newest >= stopped;
+  keeps_stop = gone_back != 0 || doubts || newest >= stopped || IS_ASSUMED_AWAY;
   assert(keeps_write);
   assert(keeps_stop)
 }
@@ -98,10 +114,15 @@ proctype Seat(byte s) {
   :: d_step { disk[s].receipt > kept && COUNT(disk[s].named | BIT(s)) >= 3 -> kept = disk[s].receipt }
   :: d_step { !HAS(copied, s) && COUNT(copied) < BACK && MAY_COPY(s) ->
        copied = copied | BIT(s);
+#ifdef STOPS
+       copied_in = cycle;
+       was_marked = standby == ALONE && disk[0].receipt > alone_from;
+#endif
        copy(old[s], disk[s]) }
 #ifdef STOPS
-  /* The copy and the stop fall in one spell with no standby. */
-  :: d_step { s != 0 && !HAS(copied, 0) && stopped == 0 -> standby = s }
+  /* A marked copy and the stop fall in one spell with no standby. */
+  :: d_step { s != 0 && !was_marked && stopped == 0 && (!HAS(copied, 0) || standby != ALONE) ->
+       standby = s }
 #else
   :: d_step { s != 0 -> standby = s }
 #endif

@@ -182,7 +182,12 @@ TEST(ForgetfulDisk, AStopThatTwoDisksHaveOutlivesTheRollbackOfEither) {
     plant.world.run_for(2s);
     // An old disk that is noticed stops the run by itself. Otherwise only the stored stop does.
     bool stops_by_itself = false;
-    const Call resume{0, [](auto& request) { request.kind = replica::Request::Kind::restart; }, 3s,
+    const Call resume{0,
+                      [starts = !is_noticed](auto& request) {
+                        request.kind = replica::Request::Kind::restart;
+                        request.starts = starts;  // The third host's disk is stale.
+                      },
+                      3s,
                       [&](Outcome /*outcome*/, const auto& request) {
                         EXPECT_GE(request.scan.cycle, stopped_by);
                         stops_by_itself = request.begins_stopped();

@@ -148,6 +148,76 @@ TEST(StopOnOneDisk, ItOutlivesACopyFromAfterTheOthersWentDown) {
   }
 }
 
+/// Stops the controller on the last host, and resumes it with that host's disk put back.
+void expect_stop_to_outlive(Scenario& plant, const Disk::Contents& old) {
+  plant.world.run_for(5s + plant.periods(5));
+  stop(plant);
+  black_out(plant);
+  plant.host(plant.shape.hosts - 1).disk().replace(old);
+  EXPECT_NE(resume(plant), StopDoubt::none) << "seed " << plant.world.setup().seed;
+  EXPECT_TRUE(plant.stays_safe());
+}
+
+TEST(StopOnOneDisk, ItOutlivesAnEarlierCopyWhateverThePeriod) {
+  for (const Duration period : {100ms, 300ms, 1000ms}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      Scenario plant({.hosts = 2, .period = period, .clients = 0}, seed);
+      plant.judged = false;
+      plant.world.run_for(3s + plant.periods(30 + 2 * seed) + seed * 100ms);
+      const Disk::Contents old = plant.host(1).disk().contents();
+      plant.world.run_for(6s);
+      plant.host(0).crash();
+      expect_stop_to_outlive(plant, old);
+    }
+  }
+}
+
+TEST(StopOnOneDisk, ItOutlivesACopyThatNoReceiptNames) {
+  for (const bool was_down : {false, true}) {
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+      Scenario plant({.hosts = 3, .period = 10ms, .clients = 0}, seed);
+      plant.judged = false;
+      plant.world.run_for(2s);
+      const Disk::Contents old = plant.host(2).disk().contents();
+      if (was_down) plant.host(2).crash();
+      plant.world.run_for(6s + seed * 100ms);
+      if (was_down) plant.host(2).start();
+      plant.host(0).crash();
+      plant.world.run_for(seed * 300ms);
+      plant.host(1).crash();
+      expect_stop_to_outlive(plant, old);
+    }
+  }
+}
+
+TEST(StopOnOneDisk, ItOutlivesACopyFromBeforeTheRun) {
+  Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});
+  plant.judged = false;
+  stop_plant(plant);
+  const Disk::Contents old = plant.host(1).disk().contents();
+  plant.world.run_for(60s);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.world.run_for(200ms);
+  plant.host(0).crash();
+  expect_stop_to_outlive(plant, old);
+}
+
+TEST(SoundDisks, NorDoesAPowerCutJustAfterAResume) {
+  for (const Duration period : {10ms, 1000ms}) {
+    for (const Duration after : {0ms, 100ms, 700ms, 2000ms, 7000ms}) {
+      Scenario plant({.hosts = 4, .period = period, .clients = 0});
+      plant.judged = false;
+      plant.world.run_for(8s);
+      for (int round = 0; round < 2; ++round) {
+        black_out(plant);
+        EXPECT_EQ(resume(plant), StopDoubt::none) << to_ms(period) << " " << to_ms(after);
+        plant.world.run_for(after);
+      }
+    }
+  }
+}
+
 TEST(StaggeredPowerCut, AControllerThatMayRestartDoesSoUnlessItWasStopped) {
   for (const bool is_stopped : {false, true}) {
     for (const std::uint32_t hosts : {1, 2, 3, 4}) {

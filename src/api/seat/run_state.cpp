@@ -44,7 +44,7 @@ std::string describe_doubt(const replica::Request& request) {
       " It is STOPPED, since {}. Check its values, and then give `vplc start`.",
       request.doubt == StopDoubt::missing_disk ? "a missing disk may have had a stop"
       : request.doubt == StopDoubt::one_disk
-          ? "it last ran with one disk, and no other can show that it got no stop"
+          ? "one disk may have been its last, and no other can show that it got no stop"
           : "it ran on for seconds after the newest saved state, and may have got a stop");
 }
 

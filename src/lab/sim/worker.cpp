@@ -9,6 +9,7 @@
 #include "lab/sim/timed_program.hpp"
 #include "record/lane_recorder.hpp"
 #include "record/write_batch.hpp"
+#include "replica/start/save_times.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -346,7 +347,10 @@ bool Worker::save(std::uint32_t controller, const replica::Checkpoint& checkpoin
 
 void Worker::save_start(std::uint32_t controller, const replica::StartRecord& record, bool urgent) {
   const Running simulator(false);
-  if (urgent) affect([this] { host_.disk_.flush_soon(); });
+  timeline_.at(urgent ? time_ : time_ + replica::kDiskBeat,
+               [&host = host_, incarnation = host_.incarnation_] {
+                 if (incarnation == host.incarnation_) host.disk_.flush_soon();
+               });
   host_.disk_.slot(controller).save_start(record);
 }
 

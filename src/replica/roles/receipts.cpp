@@ -4,8 +4,9 @@ namespace vplc::replica {
 namespace {
 
 constexpr Duration kRoutineEvery = 1s;
-/// So that they add little to the traffic of a slow controller.
-constexpr Cycle kLeastScansBetween = 20;
+/// So that they add little to the traffic of a slow controller, yet no spare's disk seems stale.
+constexpr Cycle kScansBetween = 20;
+constexpr Duration kLongestBetween = 2s;
 /// Of those that no write waits for, since each costs a spare seat's disk a sync.
 constexpr Duration kLeastBetweenUrgent = 250ms;
 /// A seat that is up answers at once, whatever its disk does.
@@ -38,8 +39,9 @@ void Receipts::issue() {
   // A takeover has no time for one.
   const bool is_routine = cycle >= routine_from_ && routine_from_ != 0;
   if (cycle >= routine_from_) {
-    const Cycle step =
-        std::max<Cycle>(kRoutineEvery / copy_.context.timing.period, kLeastScansBetween);
+    const Duration period = copy_.context.timing.period;
+    const Cycle step = std::max<Cycle>(
+        std::clamp<Duration>(kScansBetween * period, kRoutineEvery, kLongestBetween) / period, 1);
     // Controllers that began together must not all send in one period.
     routine_from_ = cycle + step + (is_routine ? 0 : copy_.context.spec.id % step);
   }

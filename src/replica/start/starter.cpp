@@ -4,6 +4,7 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/calls/stop_order.hpp"
+#include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 #include "st/lost_scans.hpp"
 
@@ -55,6 +56,17 @@ bool lacks_anchor_of(const Request& request, Context& context) {
   if (!request.anchor) return false;
   const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
   return found && !has_anchor(ledger_of(*found), *request.anchor);
+}
+
+/// Only this seat's own state can be read, and only that one is resumed here.
+bool may_have_ended_on_one_disk(const Census& census, SeatIndex newest, Context& context) {
+  if (census.ran_on_one_disk(newest)) return true;
+  // A primary of 0.7.0 leaves a slow controller's spares without a receipt for 20 scans.
+  if (newest != context.spec.seat || !census[newest].stored || context.level() < Level::k0_8)
+    return false;
+  const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
+  return has_stale_disk(census, newest, found ? ledger_of(*found).run_from : 0,
+                        context.spec.period);
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -288,7 +300,8 @@ StopDoubt Starter::doubt_of(SeatIndex newest) const {
   // Servers seldom lose power together, and nothing shows that the last one's disk is old.
   const bool has_consent =
       restarts_unasked() && census_[newest].disk.revision >= context_.spec.past.restarts_since;
-  if (!has_consent && census_.ran_on_one_disk(newest)) return StopDoubt::one_disk;
+  if (!has_consent && may_have_ended_on_one_disk(census_, newest, context_))
+    return StopDoubt::one_disk;
   const Cycle stored = std::max(census_[newest].stored.cycle, context_.spec.first_cycle);
   const Cycle slack = std::max<Cycle>(kOldestTrustedSave / context_.spec.period, kMostTrustedScans);
   return last_applied_ > stored + slack ? StopDoubt::old_state : StopDoubt::none;

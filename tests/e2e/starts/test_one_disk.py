@@ -29,7 +29,7 @@ class OneDiskTest(HostsCase):
         old = log.read_bytes()
         self.run_vplc("stop", self.plant, "steady", statuses=(3,))
         said = self.resume_after_a_power_cut(meanwhile=lambda: log.write_bytes(old))
-        self.assertIn("STOPPED, since it last ran with one disk", said)
+        self.assertIn("STOPPED, since one disk may have been its last", said)
         self.assertIn("operator", self.status_of("steady")["halts"])
 
     def test_an_operator_who_knows_of_no_stop_resumes_and_starts_at_once(self):
