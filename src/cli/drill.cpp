@@ -9,6 +9,7 @@
 #include "lab/drill/part/part.hpp"
 #include "lab/drill/up.hpp"
 #include "lab/verify/report_files.hpp"
+#include "plant/description/simulated_devices.hpp"
 #include "record/recording.hpp"
 
 namespace vplc::cli {
@@ -65,7 +66,10 @@ int run_part(const os::Descriptor& stop) {
   // The shell that started it may be gone.
   std::signal(SIGPIPE, SIG_IGN);
   options.recording = recording();
-  return drill::run_part(plant::load(plant_file), options, part, stop) ? kDone : kFailed;
+  const plant::Plant plant = plant::load(plant_file);
+  if (plant::has_simulated_devices(plant))
+    throw InputError("simulated stock devices are drilled on one machine: leave out --at");
+  return drill::run_part(plant, options, part, stop) ? kDone : kFailed;
 }
 
 int run_drill() {

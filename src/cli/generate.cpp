@@ -4,12 +4,14 @@
 
 #include <sstream>
 
+#include "base/error.hpp"
 #include "cli/command.hpp"
 
 namespace vplc::cli {
 namespace {
 
 std::string folder;
+std::string io = "couplers";
 std::string host_addresses;
 std::string field_addresses;
 plant::GenerateOptions options;
@@ -21,7 +23,15 @@ std::vector<std::string> split_at_commas(const std::string& text) {
   return parts;
 }
 
+plant::IoKind read_io_kind() {
+  if (io == "enip") return plant::IoKind::enip;
+  if (io == "modbus") return plant::IoKind::modbus;
+  if (io == "couplers") return plant::IoKind::couplers;
+  throw InputError(fmt::format("--io must be couplers, enip or modbus, not '{}'", io));
+}
+
 int run() {
+  options.io = read_io_kind();
   options.host_addresses = split_at_commas(host_addresses);
   options.field_addresses = split_at_commas(field_addresses);
   options.resolve = plant::resolve_by_system;
@@ -37,6 +47,7 @@ const Registration kGenerate({
         {"--hosts", &options.hosts, "Hosts, in three racks"},
         {"--controllers", &options.controllers, "Controllers at each period"},
         {"--couplers", &options.couplers, "Mean couplers to a controller"},
+        {"--io", &io, "What they are: couplers, or the stock devices of enip or modbus"},
         {"--segment", &options.segment, "Most couplers to an address"},
         {"--standbys", &options.standbys, "Standbys for each controller: 0, 1 or 2"},
         {"--seed", &options.seed, "Seed for sizes, costs and recipes"},

@@ -26,7 +26,9 @@ enum class Kind : std::uint8_t {
   reshaped,
   retired,
   at_device,
-  last = at_device,
+  device_took,
+  device_sent,
+  last = device_sent,
 };
 
 /// See replica::Observer::started.
@@ -224,8 +226,30 @@ struct AtDevice : replica::DeviceEvent {
   }
 };
 
+/// Bytes at a simulated stock device's terminals. Its other events are WentSafe and Tallied.
+struct DeviceBytes {
+  std::uint8_t device = 0;
+  /// From the device's own first byte. Each block of a Modbus device is an event.
+  std::uint32_t offset = 0;
+  Instant time;
+  ByteView bytes;
+
+  static void fields(auto& m, auto& io) { io(m.device, m.offset, m.time, m.bytes); }
+};
+
+/// Outputs, and when the kernel received them.
+struct DeviceTook : DeviceBytes {
+  static constexpr Kind kKind = Kind::device_took;
+};
+
+/// Inputs, and when they were sampled.
+struct DeviceSent : DeviceBytes {
+  static constexpr Kind kKind = Kind::device_sent;
+};
+
 using HostEvent = std::variant<Started, Scanned, Reached, AtDevice>;
-using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied, Retired>;
+using FieldEvent =
+    std::variant<Applied, WentSafe, Powered, Sampled, Tallied, Retired, DeviceTook, DeviceSent>;
 using SourceEvent = std::variant<Stalled, Dropped, Reshaped>;
 
 /// The most bytes of an event, apart from the contents of its byte strings.

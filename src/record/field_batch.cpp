@@ -68,6 +68,14 @@ void FieldBatch::retired(Instant now) {
   append(Retired{now}, 0);
 }
 
+void FieldBatch::add(const DeviceTook& event) {
+  append(event, event.bytes.size());
+}
+
+void FieldBatch::add(const DeviceSent& event) {
+  append(event, event.bytes.size());
+}
+
 void FieldBatch::clear() {
   size_ = 0;
   frame_.couplers = 0;

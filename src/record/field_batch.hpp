@@ -22,6 +22,8 @@ class FieldBatch {
   /// Call about ten times a second, or whenever the tally changes.
   void tallied(const model::Tally& tally, Instant now);
   void retired(Instant now);
+  void add(const DeviceTook& event);
+  void add(const DeviceSent& event);
 
   [[nodiscard]] bool empty() const { return size_ == 0 && frame_.couplers == 0; }
   /// Forgets a step that did not take effect.

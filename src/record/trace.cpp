@@ -85,6 +85,7 @@ class Tracer {
   }
   /// Those of devices come from several hosts, so they are in no order until now.
   void finish() {
+    if (has_own_word_) return;
     for (const auto& [time, kept] : of_devices_) {
       const auto& [event, host, outputs] = kept;
       const ByteView safe = coupler(event.device).safe_outputs;
@@ -141,6 +142,20 @@ class Tracer {
       if (samples.size() > kSamplesKept) samples.pop_front();
     }
   }
+  /// A simulated stock device knows no epoch, cycle or host.
+  void operator()(const DeviceTook& event) {
+    has_own_word_ = true;
+    const Bytes& safe = coupler(event.device).safe_outputs;
+    Row& row = rows_[event.device];
+    if (event.offset + event.bytes.size() > safe.size()) return;
+    row.outputs.resize(safe.size());
+    std::ranges::copy(event.bytes, row.outputs.begin() + event.offset);
+    if (event.offset + event.bytes.size() < safe.size()) return;
+    const bool is_driven = row.outputs != safe;
+    if (std::exchange(row.is_driven, is_driven) || is_driven)
+      print(event.device, event.time, is_driven ? "applied" : "safe", row.outputs);
+  }
+  void operator()(const DeviceSent& /*event*/) {}
   void operator()(const Tallied& /*tally*/) {}
   void operator()(const Retired& /*event*/) { ended_ = controller_.rewired.has_value(); }
 
@@ -164,6 +179,7 @@ class Tracer {
     std::deque<Sample> samples;
     /// Of a device that its controller drives itself.
     bool is_driven = false;
+    Bytes outputs;
   };
   struct OfDevice {
     replica::DeviceEvent event;
@@ -233,6 +249,8 @@ class Tracer {
   std::uint64_t holes_ = 0;
   /// Its later events are of other couplers than those named.
   bool ended_ = false;
+  /// Its devices have kept a record, so the hosts' word for them is not needed.
+  bool has_own_word_ = false;
   /// Of the last frame.
   wire::Epoch epoch_{};
   Address primary_;

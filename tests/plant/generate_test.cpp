@@ -46,6 +46,43 @@ TEST_F(Generate, EachPeriodOfTheReferenceLoadHasItsStatedShape) {
   }
 }
 
+TEST_F(Generate, StockDevicesTakeTheCouplersPlacesEachAtAnAddressOfItsOwn) {
+  GenerateOptions options{.hosts = 10, .controllers = "1ms=2,2ms=10,10ms=10,100ms=20"};
+  const Plant usual = generated(options);
+  for (const IoKind io : {IoKind::enip, IoKind::modbus}) {
+    options.io = io;
+    const Plant plant = generated(options);
+    std::set<std::uint32_t> ips;
+    for (const Host& host : plant.hosts) ips.insert(host.address.ip);
+    for (std::size_t index = 0; index < usual.controllers.size(); ++index) {
+      const Controller& was = usual.controllers[index];
+      const Controller& controller = plant.controllers.at(index);
+      EXPECT_THAT(controller.seats, testing::ElementsAreArray(was.seats.data(), 3));
+      EXPECT_EQ(controller.model.kind, was.model.kind);
+      ASSERT_TRUE(controller.io.is_direct());
+      ASSERT_EQ(controller.io.devices.size(), was.io.couplers.size());
+      for (const DeviceMap& device : controller.io.devices) {
+        CouplerMap wiring = controller.io.couplers[device.coupler];
+        wiring.watchdog = was.io.couplers[device.coupler].watchdog;
+        EXPECT_EQ(wiring, was.io.couplers[device.coupler]);
+        EXPECT_TRUE(is_loopback(device.address) && ips.insert(device.address.ip).second);
+        ASSERT_EQ(device.enip.has_value(), io == IoKind::enip);
+        if (io == IoKind::modbus) continue;
+        EXPECT_EQ(device.poll, std::max<Duration>(controller.period, 2ms));
+      }
+    }
+  }
+}
+
+TEST_F(Generate, StockDevicesNeedThreeHostsOrNoStandbyAndOneMachine) {
+  GenerateOptions options{.hosts = 2, .controllers = "10ms=2", .io = IoKind::enip};
+  EXPECT_THAT([&] { generated(options); }, refuses("--hosts 3 or more, or --standbys 0"));
+  options.standbys = 0;
+  EXPECT_EQ(generated(options).controllers[0].seats.size(), 1U);
+  options.networks = 2;
+  EXPECT_THAT([&] { generated(options); }, refuses("one machine and one network"));
+}
+
 TEST_F(Generate, TheReferenceLoadHasFourteenLinesAndSixBusyControllers) {
   const Plant plant = generated();
   std::set<std::string> lines;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <numeric>
 
+#include "lab/devices/simulator.hpp"
 #include "lab/drill/canary.hpp"
 #include "lab/drill/dealing.hpp"
 #include "plant/placement/costs.hpp"
@@ -80,6 +81,7 @@ Demand demand_of(const plant::Plant& plant) {
     for (const SegmentMap& segment : controller.io.segments) {
       demand.field += factor * plant::cpu_of_segment(controller, segment);
     }
+    demand.field += devices::cpu_of_playing(controller);
     Duration& shortest = demand.shortest_period.at(controller.period_class);
     shortest = std::min(shortest, controller.period);
   }
@@ -230,6 +232,7 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
                   plan.hosts);
   }
   const os::CpuList field_cpus = take(pools[1].cpus, demand.shortest_period[0]);
+  plan.devices = field_cpus;
   std::size_t dealt = 0;
   for (os::CpuList& cpus : plan.fields) {
     cpus.resize(std::max(kFewestCpus, field_cpus.size() / plan.fields.size()));

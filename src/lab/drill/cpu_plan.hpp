@@ -11,6 +11,8 @@ namespace vplc::drill {
 struct CpuPlan {
   std::vector<os::CpuList> hosts;
   std::vector<os::CpuList> fields;
+  /// For the simulated stock devices.
+  os::CpuList devices;
   /// For all that does not spin: slow lanes, disks, the checker, the supervisor and its clients.
   os::CpuList spare;
   /// The same and the idle ones, for reading events: slow lanes can leave the spare CPUs too

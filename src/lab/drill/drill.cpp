@@ -18,6 +18,7 @@
 #include "lab/drill/vigil.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "os/clock.hpp"
+#include "plant/description/simulated_devices.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -69,6 +70,16 @@ bool every_host_works(const plant::Plant& plant, const client::PlantStatus& stat
   }
   return std::ranges::all_of(
       plant.controllers, [&](const plant::Controller& each) { return works[each.seats.front()]; });
+}
+
+bool are_simulated_devices_heard(const plant::Plant& plant, const client::PlantStatus& status) {
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    if (plant::has_simulated_devices(plant.controllers[index]) &&
+        !status.controllers[index].silent_couplers.empty()) {
+      return false;
+    }
+  }
+  return true;
 }
 
 class Drill {
@@ -149,7 +160,8 @@ void Drill::await_protection() {
   monitor_.tell(start_up);
   const Instant give_up = os::now() + long_enough(plant_, kTimeToStart);
   while (!watcher_.protected_since(launched_) || !attendant_.has_released_all() ||
-         (os::now() < give_up && !every_host_works(plant_, watcher_.status()))) {
+         (os::now() < give_up && !(every_host_works(plant_, watcher_.status()) &&
+                                   are_simulated_devices_heard(plant_, watcher_.status())))) {
     vigil_.await("the plant to start");
     if (supervisor_.deaths() > 0 || os::now() > give_up) {
       throw std::runtime_error(

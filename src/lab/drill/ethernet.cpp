@@ -60,7 +60,8 @@ void require_room_for_neighbours(const plant::Plant& plant) {
   std::set<std::pair<std::uint32_t, std::uint32_t>> pairs;
   std::size_t needed = 2 * plant.hosts.size() * (1 + plant.fields.size());
   for (const plant::Controller& controller : plant.controllers) {
-    needed += controller.seats.size() * controller.io.segments.size();
+    needed +=
+        controller.seats.size() * (controller.io.segments.size() + controller.io.devices.size());
     for (const std::uint32_t one : controller.seats) {
       for (const std::uint32_t other : controller.seats) pairs.emplace(one, other);
     }
@@ -110,6 +111,7 @@ struct Ethernet::Cable {
   std::uint32_t ip;
   /// 0 for a field, which stands for many segments that each have a cable of their own.
   std::uint64_t bits_per_second = 0;
+  /// Simulated stock devices count as segments of the first field.
   std::vector<std::uint32_t> segment_ips;
 };
 
@@ -148,6 +150,10 @@ std::vector<Ethernet::Cable> Ethernet::cables(std::size_t network) const {
       const std::uint32_t ip = here(segment.address.ip);
       if (ip != segment.address.ip && one_port.contains(segment.address)) continue;
       all[controller.field].segment_ips.push_back(ip);
+    }
+    for (const DeviceMap& device : controller.io.devices) {
+      if (here(device.address.ip) == device.address.ip)
+        all[controller.field].segment_ips.push_back(device.address.ip);
     }
   }
   for (std::uint32_t index = 0; index < hosts_.size(); ++index) {

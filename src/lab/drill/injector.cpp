@@ -91,6 +91,9 @@ std::future<std::string> set_draining(const client::Client& client, const Planne
 
 void darken(const plant::Controller& controller, CouplerSet couplers, Cuts& cuts) {
   const IoMap& io = controller.io;
+  for (const DeviceMap& device : io.devices) {
+    if (has_bit(couplers, device.coupler)) cuts.dark.insert(device.address.ip);
+  }
   std::uint64_t posts = 0;
   for (const std::size_t coupler : Bits(couplers & io.all())) posts |= bit(io.segment_of(coupler));
   for (std::uint64_t left = bit(io.segments.size()) - 1; left != 0;) {

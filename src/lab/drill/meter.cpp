@@ -15,6 +15,26 @@ double seconds(Duration time) {
   return to_ms(time) / 1000;
 }
 
+void add_device_costs(const Meter& first, const Meter& last, verify::Report& report) {
+  const auto exchanges = static_cast<double>(last.exchanges - first.exchanges);
+  if (exchanges == 0) return;
+  const auto each = [&](std::int64_t ns) {
+    return static_cast<double>(ns) / kNanosecondsPerUs / exchanges;
+  };
+  replica::HostWork work = last.traffic.work;
+  work.add(first.traffic.work, -1);
+  std::int64_t overhead_ns = work.background_ns;
+  for (const replica::Work& lanes : work.lanes) overhead_ns += lanes.kernel_ns + lanes.own_ns;
+  report.extra.insert({
+      {"device_exchanges_per_second", exchanges / seconds(last.time - first.time)},
+      {"host_device_threads_us_per_exchange",
+       each((last.hosts.device_cpu - first.hosts.device_cpu).count())},
+      {"host_overhead_us_per_exchange", each(overhead_ns)},
+      {"simulated_devices_us_per_exchange", each((last.devices.cpu - first.devices.cpu).count())},
+      {"simulated_devices_packets_dropped", static_cast<double>(last.packets_dropped)},
+  });
+}
+
 }  // namespace
 
 Meter::Meter(const Supervisor& supervisor, Watcher& watcher) {
@@ -22,6 +42,11 @@ Meter::Meter(const Supervisor& supervisor, Watcher& watcher) {
   time = os::now();
   hosts = supervisor.host_usage();
   fields = supervisor.field_usage();
+  devices = supervisor.device_usage();
+  if (const devices::Gauges* gauges = supervisor.gauges()) {
+    exchanges = gauges->exchanges;
+    packets_dropped = gauges->dropped;
+  }
   watcher.refresh();
   traffic = watcher.traffic();
   field_counters = supervisor.field_counters();
@@ -52,6 +77,7 @@ void add_costs(const plant::Plant& plant, const Meter& first, const Meter& last,
       {"field_thread_stall_ms_max", to_ms(field.longest_thread_stall)},
       {"field_answer_ms_max", to_ms(field.longest_wait)},
   });
+  add_device_costs(first, last, report);
   for (std::size_t kind = 0; kind < field.effects.size(); ++kind) {
     // A field that was restarted counts from 0 again.
     const std::uint64_t before = std::min(first.field_counters.effects[kind], field.effects[kind]);

@@ -15,6 +15,10 @@ struct Meter {
   Instant time;
   Usage hosts;
   Usage fields;
+  /// Of the simulated stock devices.
+  Usage devices;
+  std::uint64_t exchanges = 0;
+  std::uint64_t packets_dropped = 0;
 };
 
 /// Adds what was used between two readings, and the fields' own counts.

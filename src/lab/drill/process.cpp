@@ -53,10 +53,26 @@ void bring_threads_here(pid_t process) {
   }
 }
 
+/// Of those whose names begin so.
+Duration cpu_of_threads(pid_t pid, std::string_view name) {
+  Duration sum{};
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end;
+       task != end; task.increment(gone)) {
+    std::string own_name;
+    std::int64_t nanoseconds = 0;
+    if (std::ifstream(task->path() / "comm") >> own_name && own_name.starts_with(name))
+      std::ifstream(task->path() / "schedstat") >> nanoseconds;
+    sum += Duration(nanoseconds);
+  }
+  return sum;
+}
+
 }  // namespace
 
 void Usage::add(const Usage& other) {
   cpu += other.cpu;
+  device_cpu += other.device_cpu;
   peak_resident_bytes = std::max(peak_resident_bytes, other.peak_resident_bytes);
 }
 
@@ -105,7 +121,7 @@ Usage Process::usage() const {
     if (word == "RssShmem:") file >> shared_kib;
   }
   return {std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec),
-          (peak_kib - std::min(peak_kib, shared_kib)) << 10};
+          cpu_of_threads(pid_, "device"), (peak_kib - std::min(peak_kib, shared_kib)) << 10};
 }
 
 std::string describe_end(int status) {

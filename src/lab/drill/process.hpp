@@ -13,6 +13,8 @@ namespace vplc::drill {
 
 struct Usage {
   Duration cpu{};
+  /// Of that, by a host's threads that drive stock devices.
+  Duration device_cpu{};
   /// Leaves out memory that is shared with a recorder.
   std::uint64_t peak_resident_bytes = 0;
 

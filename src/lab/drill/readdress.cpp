@@ -3,11 +3,13 @@
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include <map>
 #include <sstream>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "lab/drill/toml_list.hpp"
+#include "plant/description/simulated_devices.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -21,17 +23,38 @@ constexpr std::size_t kMostSegments = 100'000;
 void require_fit(const plant::Plant& plant) {
   std::size_t segments = 0;
   for (const plant::Controller& controller : plant.controllers) {
-    segments += controller.io.segments.size();
-    if (controller.io.devices.empty()) continue;
+    // Each adapter may have an originator of its own.
+    segments += controller.io.segments.size() + 2 * controller.io.devices.size();
+    if (controller.io.devices.empty() || plant::has_simulated_devices(controller)) continue;
     throw InputError(
         fmt::format("--ethernet has a network of its own, and so cannot reach the "
-                    "Modbus devices of {}",
+                    "devices of {}. Those of a [[controller.device]] are simulated if the "
+                    "controller has a 'model'",
                     controller.name));
   }
   const std::size_t most_segments = kMostSegments / (plant.networks.are_two() ? 2 : 1);
   if (plant.hosts.size() + plant.fields.size() > kMostMachines || segments > most_segments) {
     throw InputError(fmt::format("--ethernet takes at most {} hosts and fields, and {} segments",
                                  kMostMachines, most_segments));
+  }
+}
+
+/// Gives each of the controller's own devices and originators the next address.
+void move_devices(const plant::Plant& plant, const plant::Controller& controller,
+                  toml::table& table, const std::function<Address(Address)>& next_for) {
+  std::map<std::uint32_t, std::uint32_t> originators;
+  for (const DeviceMap& device : controller.io.devices) {
+    toml::table& described = *list_at(table, "device").at(device.coupler).as_table();
+    toml::table& protocol = *described[device.enip ? "enip" : "modbus"].as_table();
+    protocol.insert_or_assign("address", format_address(next_for(device.address)));
+    if (const auto name = protocol["eds"].value<std::string>()) {
+      const auto file = std::filesystem::absolute(plant.file).parent_path() / *name;
+      if (exists(file)) protocol.insert_or_assign("eds", file.string());
+    }
+    if (!device.enip || device.enip->originator == 0) continue;
+    std::uint32_t& ip = originators[device.enip->originator];
+    if (ip == 0) ip = next_for(device.address).ip;
+    protocol.insert_or_assign("originator", format_ip(ip));
   }
 }
 
@@ -47,10 +70,11 @@ plant::Plant readdress(const plant::Plant& plant, const std::filesystem::path& f
     const auto& [a, b] = kTestNetworks.subnets;
     description.insert_or_assign("networks", toml::array{format_subnet(a), format_subnet(b)});
   }
+  const auto moved = [&](std::uint32_t ip, Address old) {
+    return kTestNetworks.in(plant.networks.index_of(old.ip).value_or(0), Address{ip, old.port});
+  };
   const auto move_to = [&](toml::node& table, std::uint32_t ip, Address old) {
-    const std::size_t network = plant.networks.index_of(old.ip).value_or(0);
-    table.as_table()->insert_or_assign("address",
-                                       format_address(kTestNetworks.in(network, {ip, old.port})));
+    table.as_table()->insert_or_assign("address", format_address(moved(ip, old)));
   };
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     move_to(list_at(description, "host").at(host), kFirstHostIp + host, plant.hosts[host].address);
@@ -67,6 +91,7 @@ plant::Plant readdress(const plant::Plant& plant, const std::filesystem::path& f
     for (std::size_t number = 0; const SegmentMap& segment : controller.io.segments) {
       move_to(list_at(table, "segment").at(number++), next_ip++, segment.address);
     }
+    move_devices(plant, controller, table, [&](Address old) { return moved(next_ip++, old); });
   }
   const std::filesystem::path file = folder / "plant.toml";
   write_file(file, (std::ostringstream() << description).str());

@@ -9,7 +9,9 @@
 #include "deploy/agent/last_start.hpp"
 #include "field/admin_socket.hpp"
 #include "host/format.hpp"
+#include "lab/devices/simulator.hpp"
 #include "os/housekeeping.hpp"
+#include "plant/description/simulated_devices.hpp"
 #include "plant/keys/keys.hpp"
 
 namespace vplc::drill {
@@ -92,6 +94,7 @@ void prepare_machine(const plant::Plant& plant, const Ethernet* ethernet) {
     if (field::ask_counters(plant, index))
       throw std::runtime_error("this plant is running already");
   }
+  devices::require_playable(plant);
   plant::create_keys(plant);
 }
 
@@ -117,7 +120,7 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
     }
   }
   // A host that found no couplers would begin with witnesses.
-  if (!start_fields()) return;
+  if (!start_fields() || !start_devices()) return;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     hosts_.push_back(new_child("host", plant.hosts[host].name));
   }
@@ -194,6 +197,26 @@ bool Supervisor::start_fields() {
   return true;
 }
 
+bool Supervisor::start_devices() {
+  if (!plant::has_simulated_devices(plant_)) return true;
+  const Scratch folder(std::filesystem::temp_directory_path());
+  gauges_.emplace(folder.path() / "gauges", sizeof(devices::Gauges));
+  std::vector<std::string> words{program_, "devices", std::filesystem::absolute(plant_.file),
+                                 "--gauges", folder.path() / "gauges"};
+  if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
+  if (const os::CpuList& cpus = launch_.cpus.devices; !cpus.empty())
+    words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
+  Child& child = devices_.emplace_back(new_child("simulated", "devices"));
+  {
+    const NetNamespace::Visit visit = visit_field(0);
+    child.process = std::make_unique<Process>(std::move(words), child.log);
+  }
+  while (!gauges()->are_ready) {
+    if (!wait_until(os::now() + kLookEvery)) return false;
+  }
+  return true;
+}
+
 Supervisor::~Supervisor() {
   kill_all();
 }
@@ -203,6 +226,7 @@ void Supervisor::kill_all() {
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) signal(host, SIGKILL);
   hosts_.clear();
   fields_.clear();
+  devices_.clear();
 }
 
 std::vector<std::string> Supervisor::command(const std::string& role, const std::string& name,
@@ -268,9 +292,10 @@ void Supervisor::notice_deaths() {
     failures_ += WIFEXITED(*status) && WEXITSTATUS(*status) != 0 ? 1 : 0;
     host.died = os::now();
   }
-  for (const Child& field : fields_) {
-    if (const std::optional<int> status = field.process->ended()) {
-      throw std::runtime_error(obituary(field.name, *status, field.log));
+  for (const std::vector<Child>* children : {&fields_, &devices_}) {
+    for (const Child& child : *children) {
+      if (const std::optional<int> status = child.process->ended())
+        throw std::runtime_error(obituary(child.name, *status, child.log));
     }
   }
 }
@@ -340,7 +365,8 @@ void Supervisor::follow(const plant::Plant& revised) {
 
 bool Supervisor::stop_cleanly() {
   const bool hosts = stop_all(hosts_, kTimeToStop + kPeriodsToStop * longest_period(plant_));
-  return stop_all(fields_, kTimeToStop) && hosts;
+  const bool fields = stop_all(fields_, kTimeToStop);
+  return stop_all(devices_, kTimeToStop) && fields && hosts;
 }
 
 bool Supervisor::stop_all(std::vector<Child>& children, Duration patience) {
@@ -377,6 +403,14 @@ Usage Supervisor::host_usage() const {
 
 Usage Supervisor::field_usage() const {
   return usage_of(fields_, {});
+}
+
+Usage Supervisor::device_usage() const {
+  return usage_of(devices_, {});
+}
+
+const devices::Gauges* Supervisor::gauges() const {
+  return gauges_ ? &devices::gauges_in(*gauges_) : nullptr;
 }
 
 field::Counters Supervisor::field_counters() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "field/counters.hpp"
+#include "lab/devices/gauges.hpp"
 #include "lab/drill/cpu_plan.hpp"
 #include "lab/drill/ethernet.hpp"
 #include "lab/drill/process.hpp"
@@ -90,6 +91,9 @@ class Supervisor {
   /// Over all lives of all hosts.
   [[nodiscard]] Usage host_usage() const;
   [[nodiscard]] Usage field_usage() const;
+  [[nodiscard]] Usage device_usage() const;
+  /// Null if the plant has no simulated devices.
+  [[nodiscard]] const devices::Gauges* gauges() const;
   /// Summed over the fields that it began with.
   [[nodiscard]] field::Counters field_counters() const;
   /// A field's admin socket can be reached only during this. It is safe in any thread.
@@ -112,6 +116,7 @@ class Supervisor {
   [[nodiscard]] Child new_child(const std::string& role, const std::string& name) const;
   /// False if this process has been asked to stop.
   bool start_fields();
+  bool start_devices();
   [[nodiscard]] bool has_field(std::uint32_t index) const;
   void start_host(std::uint32_t host);
   [[nodiscard]] std::filesystem::path data_folder(std::uint32_t index,
@@ -127,6 +132,9 @@ class Supervisor {
   std::string program_;
   std::set<std::string> upgraded_;
   std::vector<Child> fields_;
+  /// The simulated stock devices' one process, if there are any.
+  std::vector<Child> devices_;
+  std::optional<record::Mapping> gauges_;
   std::vector<Child> hosts_;
   Usage former_hosts_;
   std::size_t deaths_ = 0;

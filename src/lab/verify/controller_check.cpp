@@ -35,6 +35,8 @@ ControllerCheck::ControllerCheck(const Subject& subject, Run& run)
   if (subject.added) retired_in_ = 0;
   // Its hosts may have changed before its field.
   case_.has_hole = subject.rebuilt;
+  if (TerminalCheck* const terminals = devices_.terminals())
+    reference_.follow([terminals](const PastScan& scan) { terminals->add(scan); });
 }
 
 void ControllerCheck::feed_host(const record::Batch& batch) {
@@ -62,13 +64,14 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
     if (milestone->is(replica::Milestone::faulted)) deadlines_.faulted(milestone->cycle);
     if (milestone->is(replica::Milestone::secured)) {
       secured_.emplace(ScanId{milestone->epoch, milestone->cycle}, milestone->time);
-      if (case_.run.options.hosts_in_turns) follow_secured(kLongestTurn / case_.period + 2);
+      if (case_.run.options.hosts_in_turns && devices_.terminals() == nullptr)
+        follow_secured(kLongestTurn / case_.period + 2);
     }
   }
 }
 
-void ControllerCheck::follow_secured(std::size_t left) {
-  while (secured_.size() > left) {
+void ControllerCheck::follow_secured(std::size_t left, Instant time) {
+  while (secured_.size() > left && secured_.begin()->second <= time) {
     const auto secured = secured_.extract(secured_.begin());
     // A primary that has been frozen says so late.
     if (clients().in_history(secured.key())) continue;
@@ -131,6 +134,8 @@ void ControllerCheck::judge_batch(ByteView batch) {
   record::FieldEvents events(batch);
   for (record::FieldEvent event; events.next(event);) {
     if (!fits(event)) return give_up("a coupler's event does not fit the plant description");
+    // A simulated device records its inputs before it sends them.
+    if (devices_.terminals() != nullptr) follow_secured(0, record::time_of(event));
     case_.now = record::time_of(event);
     if (retired_in_ && *retired_in_ < next_.first) {
       retired_in_.reset();
@@ -166,6 +171,14 @@ bool ControllerCheck::fits(const record::FieldEvent& event) const {
   if (const auto* safe = std::get_if<record::WentSafe>(&event)) {
     return safe->coupler < io.couplers.size();
   }
+  const auto is_within = [&](const record::DeviceBytes& part, Region CouplerMap::*area) {
+    return io.is_direct() && part.device < io.couplers.size() &&
+           part.offset + part.bytes.size() <= (io.couplers[part.device].*area).size;
+  };
+  if (const auto* took = std::get_if<record::DeviceTook>(&event))
+    return is_within(*took, &CouplerMap::outputs);
+  if (const auto* sent = std::get_if<record::DeviceSent>(&event))
+    return is_within(*sent, &CouplerMap::inputs);
   const auto* sample = std::get_if<record::Sampled>(&event);
   return sample == nullptr || sample->segment < io.segments.size();
 }
@@ -184,7 +197,13 @@ void ControllerCheck::judge(const record::Applied& frame) {
   deadlines_.applied(frame, scan, protection_.last_takeover());
 }
 
+void ControllerCheck::judge(const record::DeviceTook& event) {
+  if (TerminalCheck* const terminals = devices_.terminals()) terminals->add(event);
+}
+
 void ControllerCheck::judge(const record::WentSafe& event) {
+  if (TerminalCheck* const terminals = devices_.terminals()) return terminals->add(event);
+  if (case_.controller.io.is_direct()) return;
   watchdogs_.went_safe(event);
   deadlines_.went_safe(event);
 }
@@ -198,7 +217,11 @@ void ControllerCheck::judge(const record::Retired& event) {
 
 void ControllerCheck::finish(Instant end) {
   check();
-  follow_secured(0);
+  if (devices_.terminals() == nullptr) {
+    follow_secured(0);
+  } else if (!given_up_ && (next_.second == 1 || case_.now < end - case_.run.options.recovery)) {
+    give_up("the simulated devices' record ends too soon");
+  }
   if (case_.subject.rebuilt) give_up(kRebuilt);
   if (is_waiting()) {
     // A hole after the end is only a batch that was still being written.

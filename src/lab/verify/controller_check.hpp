@@ -26,8 +26,8 @@ class ControllerCheck {
   using Place = std::pair<std::uint64_t, std::uint64_t>;
 
   void give_up(const std::string& reason);
-  /// Follows all but the newest `left` of the secure scans.
-  void follow_secured(std::size_t left);
+  /// Follows all but the newest `left` of the scans that were secure by `time`.
+  void follow_secured(std::size_t left, Instant time = kNever);
   void judge_batch(ByteView batch);
   /// Counts the scans that couplers applied after the check was given up.
   void count_unchecked(ByteView batch);
@@ -35,6 +35,8 @@ class ControllerCheck {
   [[nodiscard]] bool fits(const record::FieldEvent& event) const;
   void judge(const record::Applied& frame);
   void judge(const record::WentSafe& event);
+  void judge(const record::DeviceTook& event);
+  void judge(const record::DeviceSent& sample) { reference_.inputs().sent(sample, next_.first); }
   void judge(const record::Powered& /*event*/) {}
   void judge(const record::Sampled& sample) { reference_.inputs().sent(sample, next_.first); }
   void judge(const record::Tallied& tally) { reference_.counts().tallied(tally, next_.first); }

@@ -49,15 +49,9 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
   const Instant sampled = scan == nullptr
                               ? frame.sampled
                               : std::min(frame.sampled, scan->sampled[couplers_[first].segment]);
-  const Duration age = frame.time - sampled;
   const int limit = sampled <= last_takeover ? kAgePeriodsAcrossTakeover : kAgePeriods;
-  const bool within_age = age <= limit * case_.period;
-  if (within_age) {
-    report_.input_age_max = std::max(report_.input_age_max, age);
-  } else {
-    const auto couplers = count_bits(frame.couplers);
-    old_outputs_.push_back({{sampled, frame.time}, couplers});
-  }
+  const bool within_age =
+      aged({sampled, frame.time}, limit * case_.period, count_bits(frame.couplers));
 
   // The couplers of a frame nearly always share their last output too.
   Late gap{{kNever, frame.time}};
@@ -88,6 +82,15 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
   if (within_age && scan != nullptr) judge_pace(frame.time, *scan);
 }
 
+bool DeadlineCheck::aged(Interval time, Duration limit, std::uint64_t couplers) {
+  if (time.length() > limit) {
+    old_outputs_.push_back({time, couplers});
+    return false;
+  }
+  report_.input_age_max = std::max(report_.input_age_max, time.length());
+  return true;
+}
+
 void DeadlineCheck::went_safe(const record::WentSafe& event) {
   if (event.is(coupler::SafeCause::program_halted)) couplers_[event.coupler].halted = event.time;
 }
@@ -104,7 +107,8 @@ void DeadlineCheck::confirmed(const replica::DeviceEvent& event) {
   const Interval gap{std::exchange(device.fresh, event.ended), event.ended};
   if (gap.from >= gap.until) return;
   add_gap(gap, 1);
-  consider_for_worst(gap, event.device, nullptr, nullptr, false);
+  const record::Applied frame{.scan = event.scan};
+  consider_for_worst(gap, event.device, &frame, nullptr, false);
 }
 
 void DeadlineCheck::secured(Cycle cycle, Instant time, bool ran) {

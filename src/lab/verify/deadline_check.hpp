@@ -15,6 +15,9 @@ class DeadlineCheck {
   void went_safe(const record::WentSafe& event);
   /// Of an exchange, where all hosts share a clock.
   void confirmed(const replica::DeviceEvent& event);
+  /// So many couplers got outputs at the end of `time`, from inputs of its beginning. False if that
+  /// is past `limit`.
+  bool aged(Interval time, Duration limit, std::uint64_t couplers);
   /// A host ended the run on purpose with that scan, after which nothing waits for outputs.
   void stopped_cleanly(Cycle cycle) { stopped_in_ = std::max(stopped_in_, cycle); }
   void faulted(Cycle cycle) { faulted_in_ = std::max(faulted_in_, cycle); }

@@ -8,9 +8,22 @@ namespace vplc::verify {
 
 using What = replica::DeviceEvent::What;
 
+DeviceCheck::DeviceCheck(Case& which, DeadlineCheck& deadlines)
+    : case_(which),
+      deadlines_(deadlines),
+      terminals_(has_devices_word(which) ? std::make_unique<TerminalCheck>(which, deadlines)
+                                         : nullptr) {
+  if (which.controller.io.is_direct())
+    which.counts.stock_devices += which.controller.io.couplers.size();
+}
+
 bool DeviceCheck::add(const record::AtDevice& event) {
   const IoMap& io = case_.controller.io;
   if (!io.is_direct() || event.device >= io.couplers.size()) return false;
+  if (terminals_) {
+    if (event.what == What::tripped) terminals_->tripped(event.device, event.scan.cycle);
+    return true;
+  }
   waiting_.emplace(event.scan, Kept{event, {event.outputs.begin(), event.outputs.end()}});
   return true;
 }
@@ -45,6 +58,7 @@ void DeviceCheck::judge(const Kept& kept, const PastScan* scan) {
 }
 
 void DeviceCheck::finish(Instant end) {
+  if (terminals_) trips_ = terminals_->finish(end);
   PeriodReport& report = case_.run.report.of_period(case_.period);
   for (const Interval& time : trips_) {
     if (time.until <= end) ++(case_.excused(time) ? report.excused_trips : report.trips);

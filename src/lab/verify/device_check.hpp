@@ -2,15 +2,18 @@
 
 #include <map>
 
-#include "lab/verify/deadline_check.hpp"
+#include "lab/verify/terminal_check.hpp"
 
 namespace vplc::verify {
 
-/// Checks what the devices that a controller drives itself have confirmed. They keep no record, so
-/// this is the word of their hosts.
+/// Checks the outputs of the devices that a controller drives itself. Real ones keep no record, so
+/// this goes by the word of their hosts. Simulated ones speak for themselves.
 class DeviceCheck {
  public:
-  DeviceCheck(Case& which, DeadlineCheck& deadlines) : case_(which), deadlines_(deadlines) {}
+  DeviceCheck(Case& which, DeadlineCheck& deadlines);
+
+  /// Null unless the devices speak for themselves.
+  TerminalCheck* terminals() { return terminals_.get(); }
 
   /// False if it does not fit the controller.
   bool add(const record::AtDevice& event);
@@ -28,6 +31,7 @@ class DeviceCheck {
 
   Case& case_;
   DeadlineCheck& deadlines_;
+  std::unique_ptr<TerminalCheck> terminals_;
   std::multimap<ScanId, Kept> waiting_;
   /// By device, when its last exchange of an earlier scan began.
   std::map<std::size_t, Instant> began_;

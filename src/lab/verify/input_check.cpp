@@ -1,8 +1,11 @@
 #include "lab/verify/input_check.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/bits.hpp"
+#include "plant/description/simulated_devices.hpp"
 #include "record/same_bytes.hpp"
 #include "st/input_differences.hpp"
 
@@ -30,8 +33,21 @@ void put_silent(ByteSpan area, const CouplerMap& coupler, bool valid) {
 
 }  // namespace
 
+bool has_devices_word(const Case& which) {
+  return plant::has_simulated_devices(which.controller) && which.run.options.shared_clock;
+}
+
 InputCheck::InputCheck(Case& which)
-    : case_(which), samples_(which.controller.io.segments.size()), used_(samples_.size(), kNever) {}
+    : case_(which),
+      samples_(which.controller.io.segments.size()),
+      of_devices_(has_devices_word(which) ? which.controller.io.couplers.size() : 0),
+      used_(samples_.empty() ? which.controller.io.couplers.size() : samples_.size(), kNever) {}
+
+void InputCheck::sent(const record::DeviceSent& sample, std::uint64_t field_life) {
+  if (of_devices_.empty()) return;
+  of_devices_[sample.device].add(sample);
+  field_life_ = field_life;
+}
 
 void InputCheck::sent(const record::Sampled& sample, std::uint64_t field_life) {
   Sample* kept = samples_[sample.segment].add(sample.time);
@@ -73,8 +89,11 @@ void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
   reported_.resize(area.size());
   if (!scan.ran && record::same_bytes(reported_, area)) return;
 
-  // No stock device records what it has sent.
-  if (case_.controller.io.is_direct()) return put(area, 0, reported_);
+  if (case_.controller.io.is_direct()) {
+    // A real stock device does not record what it has sent.
+    if (!of_devices_.empty()) judge_devices(scan, area);
+    return put(area, 0, reported_);
+  }
 
   bool sent = true;
   for (std::size_t segment = 0; segment < samples_.size(); ++segment) {
@@ -97,6 +116,27 @@ void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
   }
   // Going on from the host's image keeps one wrong input from showing as many wrong outputs.
   put(area, 0, reported_);
+}
+
+void InputCheck::judge_devices(const record::Scanned& scan, ByteSpan area) {
+  for (const std::size_t index : Bits(case_.couplers())) {
+    const CouplerMap& device = case_.coupler(index);
+    if (device.inputs.size == 0 || device.inputs.offset >= area.size()) continue;
+    const auto part_of = [&](ByteView image) {
+      return image.first(std::min<std::size_t>(device.inputs.end(), image.size()))
+          .subspan(device.inputs.offset);
+    };
+    const ByteView used = part_of(reported_);
+    const bool is_valid = has_bit(scan.valid, index);
+    if (!is_valid) put(area, device.inputs.offset, device.substitute);
+    if (!has_bit(scan.refreshed, index) && record::same_bytes(used, part_of(area))) continue;
+    // With no new sample, a latched bit may still change, and a new program may see more of it.
+    used_[index] =
+        is_valid ? of_devices_[index].take(used, device.latched_bits, scan.ended) : kNever;
+    if (used_[index] != kNever) continue;
+    case_.found(Violation::forged_input, "{} used {:02x}, which {} did not give",
+                describe(scan.scan), fmt::join(used, ""), device.name);
+  }
 }
 
 void InputCheck::judge_silence(const record::Scanned& scan) {

@@ -141,8 +141,9 @@ std::string timing_of(const Report& report) {
   const PeriodReport& worst = *std::ranges::max_element(report.periods, {}, in_periods);
   std::uint64_t excused = 0;
   for (const PeriodReport& period : report.periods) excused += period.excused_trips;
-  std::string text =
-      fmt::format(" The longest wait for fresh outputs was {}, and the limit is 2.", gap_of(worst));
+  std::string text = fmt::format(
+      " The longest wait for fresh outputs was {}, and the limit is 2{}.", gap_of(worst),
+      report.counts.stock_devices > 0 ? ", or 3 for a stock device" : "");
   if (&worst != &slowest)
     text += fmt::format(" A slower controller waited longer, but fewer of its periods: {}.",
                         gap_of(slowest));

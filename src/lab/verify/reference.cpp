@@ -424,6 +424,7 @@ void Reference::remember(const Reported& reported) {
   const Region area = case_.edition->program().outputs();
   std::copy_n(image_.data() + area.offset, std::min(area.size, wired_output_bytes_),
               past.outputs.data());
+  if (listener_) listener_(past);
 }
 
 void Reference::finish(bool whole) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "lab/verify/client_check.hpp"
 #include "lab/verify/count_check.hpp"
@@ -42,6 +43,8 @@ class Reference {
  public:
   explicit Reference(Case& which);
 
+  /// `listener` is told of each scan as it joins the history.
+  void follow(std::function<void(const PastScan&)> listener) { listener_ = std::move(listener); }
   void started(const record::Started& start);
   /// `event` is the whole of the batch that `scan` was read from.
   void scanned(const record::Scanned& scan, ByteView event, std::uint32_t host);
@@ -110,6 +113,7 @@ class Reference {
   void remember(const Reported& reported);
 
   Case& case_;
+  std::function<void(const PastScan&)> listener_;
   /// A program was reported that the subject does not know.
   bool other_edition_ = false;
   bool start_of_another_size_ = false;

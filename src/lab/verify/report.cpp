@@ -33,6 +33,7 @@ constexpr auto kNamedCounts = std::to_array<NamedCount>({
     {"degraded_scans", &Counts::degraded_scans},
     {"missed_periods", &Counts::missed_periods},
     {"outputs_checked", &Counts::outputs_checked},
+    {"stock_devices", &Counts::stock_devices},
     {"skipped_cycles", &Counts::skipped_cycles},
     {"tallies_checked", &Counts::tallies_checked},
     {"reads_checked", &Counts::reads_checked},

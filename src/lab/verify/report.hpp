@@ -245,6 +245,8 @@ struct Counts {
   std::uint64_t degraded_scans = 0;
   std::uint64_t missed_periods = 0;
   std::uint64_t outputs_checked = 0;
+  /// Those of the couplers that hosts drive themselves, whose limit on gaps is longer.
+  std::uint64_t stock_devices = 0;
   /// Cycles that a coupler never applied, between two that it did.
   std::uint64_t skipped_cycles = 0;
   std::uint64_t tallies_checked = 0;

@@ -10,10 +10,10 @@ namespace vplc::plant {
 
 void check_direct(const Value& where, const Table& table, Controller& controller,
                   std::size_t hosts) {
-  for (const char* key : {"field", "model"}) {
-    if (const auto value = table.find(key))
-      value->refuse(fmt::format("a controller that drives its devices itself has no '{}'", key));
-  }
+  if (const auto field = table.find("field"))
+    field->refuse("a controller that drives its devices itself has no 'field'");
+  if (const auto model = table.find("model"))
+    model->require_rules(controller.dialect.rules, Level::k0_8);
   if (const auto count = table.find("standbys"); count && controller.standbys > 1) {
     count->refuse(
         "a controller that drives its devices itself has one standby. Its third host is the "

@@ -17,6 +17,7 @@
 #include "plant/generate/embedded.hpp"
 #include "plant/generate/interlocked_lines.hpp"
 #include "plant/generate/reference_load.hpp"
+#include "plant/generate/stock_io.hpp"
 #include "plant/keys/keys.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
@@ -33,8 +34,6 @@ constexpr std::uint32_t kFirstPort = 2'000;
 constexpr std::uint32_t kLastPort = 16'000;
 constexpr std::uint32_t kLoopbackHosts = 150;
 constexpr std::uint32_t kLoopbackFields = 100;
-/// programs/station.st has the status bytes at the start of %I, and the couplers' data from here.
-constexpr std::uint32_t kFirstInputByte = 64;
 
 void check_range(std::string_view option, std::uint32_t value, std::size_t least,
                  std::size_t most) {
@@ -62,14 +61,20 @@ std::string tuning_entry(const std::string& entry) {
   return fmt::format("{} = {}\n", quoted(entry.substr(0, equals)), bare ? value : quoted(value));
 }
 
-/// `count` addresses from 127.a.b.`first` on, where a and b are particular to the folder.
-std::vector<std::string> loopback_machines(const fs::path& folder, std::uint32_t first,
-                                           std::uint32_t count) {
+/// 127.a.b.0, where a and b are particular to the folder.
+std::uint32_t loopback_network(const fs::path& folder) {
   const std::string path = (fs::weakly_canonical(fs::absolute(folder)) / "").string();
   const std::uint64_t hash = XXH64(path.data(), path.size(), 0);
+  return 127U << 24 | (1 + hash % 254) << 16 | (hash >> 32) % 256 << 8;
+}
+
+/// `count` addresses in that network, from `first` on.
+std::vector<std::string> loopback_machines(const fs::path& folder, std::uint32_t first,
+                                           std::uint32_t count) {
+  const std::uint32_t network = loopback_network(folder);
   std::vector<std::string> machines;
   for (std::uint32_t last = first; last < first + count; ++last) {
-    machines.push_back(fmt::format("127.{}.{}.{}", 1 + hash % 254, (hash >> 32) % 256, last));
+    machines.push_back(format_ip(network + last));
   }
   return machines;
 }
@@ -114,7 +119,8 @@ class Writer {
     }
     controllers_ = draw_controllers(options_);
     if (options_.interlocks) lines_.emplace(controllers_);
-    fields_ = fields_needed(options_, controllers_);
+    if (options_.io != IoKind::couplers) prepare_stock_io(folder);
+    fields_ = stock_ ? 0 : fields_needed(options_, controllers_);
     if (options_.host_addresses.empty()) {
       options_.host_addresses = loopback_machines(folder, 1, kLoopbackHosts);
       options_.field_addresses = loopback_machines(folder, 1 + kLoopbackHosts, kLoopbackFields);
@@ -136,7 +142,7 @@ class Writer {
       add("\n[[field]]\nname = \"field{}\"\n", field + 1);
     }
     for (std::size_t index = 0; index < controllers_.size(); ++index) {
-      write_controller(controllers_[index], index % fields_);
+      write_controller(controllers_[index], index);
     }
     if (lines_) text_ += lines_->tables(options_.standbys);
     return std::move(text_);
@@ -146,6 +152,22 @@ class Writer {
   template <typename... Arguments>
   void add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     text_ += fmt::format(format, std::forward<Arguments>(arguments)...);
+  }
+
+  void prepare_stock_io(const fs::path& folder) {
+    if (!options_.host_addresses.empty() || options_.networks == 2 || options_.fields > 0) {
+      throw InputError(
+          "simulated stock devices have no field, and run on one machine and one network: leave "
+          "out --fields, --networks and the addresses, or use --io couplers");
+    }
+    if (options_.standbys > 0 && options_.hosts < StockIo::kHosts)
+      throw InputError("stock devices need --hosts 3 or more, or --standbys 0");
+    stock_.emplace(options_.io, loopback_network(folder));
+    // Each controller keeps the hosts that it would have with couplers.
+    GenerateOptions usual = options_;
+    usual.io = IoKind::couplers;
+    placed_ = load_text(folder / "plant.toml", Writer(folder, usual).write(), every_controller);
+    options_.standbys = std::min(options_.standbys, 1U);
   }
 
   std::string take_ports(const std::vector<std::string>& machines, std::size_t turn,
@@ -159,7 +181,7 @@ class Writer {
     return quoted(fmt::format("{}:{}", machine, std::exchange(next, next + count)));
   }
 
-  void write_controller(const DrawnController& controller, std::size_t field) {
+  void write_controller(const DrawnController& controller, std::size_t index) {
     add("\n[[controller]]\nname = \"{}\"\nline = \"{}\"\nperiod = \"{}\"\n", controller.name,
         controller.line, format_duration(controller.period));
     add("program = [\"programs/{}.st\", \"programs/station.st\", \"programs/{}.st\"{}]\n",
@@ -168,9 +190,22 @@ class Writer {
     add("scan_cost = \"{}\"\nscan_bytes = {}\n", format_duration(controller.scan_cost),
         controller.scan_bytes);
     if (options_.standbys != kDefaultStandbys) add("standbys = {}\n", options_.standbys);
-    add("field = \"field{}\"\nmodel = \"{}\"\nmodel_seed = {}\nstatus_at = \"%IB0\"\n", field + 1,
-        controller.model, controller.seed);
+    if (stock_) {
+      text_ += stock_->keys_of(placed_, placed_.controllers[index]);
+    } else {
+      add("field = \"field{}\"\n", index % fields_ + 1);
+    }
+    add("model = \"{}\"\nmodel_seed = {}\nstatus_at = \"%IB0\"\n", controller.model,
+        controller.seed);
     write_initial_values(controller);
+    if (stock_) {
+      text_ += stock_->tables_of(controller);
+    } else {
+      write_segments(controller, index % fields_);
+    }
+  }
+
+  void write_segments(const DrawnController& controller, std::size_t field) {
     for (const std::vector<CouplerSize>& segment : controller.segments) {
       std::vector<std::string> couplers;
       couplers.reserve(segment.size());
@@ -178,10 +213,9 @@ class Writer {
         couplers.push_back(fmt::format("\"{}/{}\"", size.inputs, size.outputs));
       }
       if (&segment == &controller.segments.front()) {
-        // The safe value lights the fault lamp.
-        couplers[0] = fmt::format(
-            R"({{ name = "head", inputs = {}, outputs = {}, inputs_at = "%IB{}", safe = [0, 0, 4] }})",
-            segment[0].inputs, segment[0].outputs, kFirstInputByte);
+        couplers[0] =
+            fmt::format(R"({{ name = "head", inputs = {}, outputs = {}, {} }})", segment[0].inputs,
+                        segment[0].outputs, fmt::join(kKeysOfHead, ", "));
       }
       add("[[controller.segment]]\naddress = {}\ncouplers = [{}]\n",
           take_ports(options_.field_addresses, field, 1), fmt::join(couplers, ", "));
@@ -208,6 +242,9 @@ class Writer {
   GenerateOptions options_;
   std::vector<DrawnController> controllers_;
   std::optional<InterlockedLines> lines_;
+  std::optional<StockIo> stock_;
+  /// With stock devices: the same plant with couplers.
+  Plant placed_;
   std::size_t fields_ = 0;
   std::map<std::string, std::uint32_t> next_ports_;
   std::string text_;

@@ -9,6 +9,8 @@
 
 namespace vplc::plant {
 
+enum class IoKind : std::uint8_t { couplers, enip, modbus };
+
 struct GenerateOptions {
   std::uint32_t hosts = 30;
   /// How many controllers at each period.
@@ -34,6 +36,8 @@ struct GenerateOptions {
   /// Links the machines of each line, and gives it a coordinator. It is off because that is no
   /// longer the reference load. Use it to try links. journal/links.md has what they cost.
   bool interlocks = false;
+  /// Stock devices take the place of the couplers, and are simulated.
+  IoKind io = IoKind::couplers;
   /// Gives the certificate the addresses of the machines' names, where it knows them.
   Resolver resolve = [](const std::string&) { return std::nullopt; };
 };

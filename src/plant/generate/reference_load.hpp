@@ -6,6 +6,11 @@
 
 namespace vplc::plant {
 
+/// Of a controller's first coupler. programs/station.st has the status bytes at the start of %I,
+/// and the couplers' data after them. The safe value lights the fault lamp.
+inline constexpr std::array<std::string_view, 2> kKeysOfHead{R"(inputs_at = "%IB64")",
+                                                             "safe = [0, 0, 4]"};
+
 struct CouplerSize {
   std::uint32_t inputs = 0;
   std::uint32_t outputs = 0;

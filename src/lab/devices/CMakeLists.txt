@@ -1,0 +1,1 @@
+vplc_library(devices vplc_record)

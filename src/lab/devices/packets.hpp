@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <queue>
+#include <unordered_map>
+
+#include "lab/devices/adapter.hpp"
+#include "lab/devices/stamps.hpp"
+
+namespace vplc::devices {
+
+/// The cyclic packets of one thread's adapters. They share one UDP socket, so that a system call
+/// serves many, and each sends from and receives at its own address. Nothing waits on that socket:
+/// the kernel stamps each packet, and a sender pays for no wake-up, as with a real adapter.
+class Packets {
+ public:
+  /// With `loopback_only`, no other machine reaches the socket. Throws std::system_error.
+  explicit Packets(bool loopback_only);
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  /// `adapter` must outlive this. Its packets have a phase of their own.
+  void add(Adapter& adapter, Instant now);
+
+  /// Gives each adapter what has come for it.
+  void receive();
+  /// Has the adapters that are due write their packets.
+  void produce(Instant heard_until, Instant now);
+  /// Sends those.
+  void send();
+
+  /// When to call `produce` next. Times are rounded up to an eighth of the shortest RPI.
+  [[nodiscard]] Instant due() const;
+  /// Packets for which the socket had no room.
+  [[nodiscard]] std::uint64_t dropped() const;
+
+ private:
+  struct Slot {
+    sockaddr_in peer{};
+    iovec piece{};
+    ControlRoom control{};
+    std::array<std::uint8_t, Adapter::kPacketBytes> bytes{};
+
+    [[nodiscard]] mmsghdr message(std::size_t size, std::size_t control_size);
+  };
+  using Turn = std::pair<Instant, Adapter*>;
+
+  os::Descriptor socket_;
+  std::uint16_t port_ = 0;
+  os::CalendarOffset calendar_;
+  std::unordered_map<std::uint32_t, Adapter*> adapters_;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;
+  Duration tick_ = std::chrono::milliseconds(2);
+  /// For both ways, since all is sent before more is received.
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> messages_;
+};
+
+}  // namespace vplc::devices

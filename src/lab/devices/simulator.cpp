@@ -1,0 +1,167 @@
+#include "lab/devices/simulator.hpp"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <cmath>
+#include <future>
+#include <set>
+
+#include "base/error.hpp"
+#include "lab/devices/cabinet.hpp"
+#include "lab/devices/modbus_unit.hpp"
+#include "os/descriptor_table.hpp"
+#include "os/log.hpp"
+#include "os/stop_signals.hpp"
+#include "os/thread.hpp"
+#include "plant/description/simulated_devices.hpp"
+#include "record/names.hpp"
+#include "record/ring.hpp"
+
+namespace vplc::devices {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Above the hosts, since real devices share no CPU with them.
+constexpr int kPriority = 70;
+/// journal/device-simulator.md has the measurements.
+constexpr Duration kCostOfAdapter = 5us;
+constexpr Duration kCostOfModbusUnit = 30us;
+constexpr double kLoadOfThread = 0.5;
+constexpr Duration kLookEvery = 10ms;
+/// A thread's ring has room for about two seconds, at this size for each core of its load.
+constexpr double kRingBytesPerCore = 128 << 20;
+constexpr double kLeastRingBytes = 8 << 20;
+
+struct Share {
+  std::vector<const plant::Controller*> controllers;
+  double load = 0;
+};
+
+std::vector<Share> share_out(const plant::Plant& plant, const os::CpuList& cpus) {
+  Share all;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (plant::has_simulated_devices(controller)) all.controllers.push_back(&controller);
+    all.load += cpu_of_playing(controller);
+  }
+  const auto needed = static_cast<std::size_t>(std::ceil(all.load / kLoadOfThread));
+  const std::size_t threads =
+      cpus.empty() ? std::min(needed, os::allowed_cpus().size()) : cpus.size();
+  std::vector<Share> shares(std::min(threads, all.controllers.size()));
+  std::ranges::stable_sort(all.controllers, std::greater{},
+                           [](const plant::Controller* each) { return cpu_of_playing(*each); });
+  for (const plant::Controller* controller : all.controllers) {
+    Share& lightest = *std::ranges::min_element(shares, {}, &Share::load);
+    lightest.controllers.push_back(controller);
+    lightest.load += cpu_of_playing(*controller);
+  }
+  return shares;
+}
+
+class Crew {
+ public:
+  Crew(const Options& options, Gauges& gauges) : options_(options), gauges_(gauges) {}
+  Crew(const Crew&) = delete;
+  ~Crew() { is_stopping_ = true; }
+
+  void start(const Share& share) {
+    threads_.push_back(std::async(
+        std::launch::async, [this, share, number = threads_.size()] { work(share, number); }));
+  }
+  [[nodiscard]] bool is_ready() const { return ready_ == threads_.size(); }
+  /// Throws what has ended a thread, if anything has.
+  void check() {
+    for (std::future<void>& thread : threads_) {
+      if (thread.wait_for(0s) == std::future_status::ready) thread.get();
+    }
+  }
+
+ private:
+  void work(const Share& share, std::size_t number) {
+    // With a table of descriptors of its own, a thread never waits while another's grows.
+    unshare(CLONE_FILES);
+    std::optional<record::RingWriter> ring;
+    if (!options_.ring_folder.empty()) {
+      ring.emplace(options_.ring_folder, source_,
+                   static_cast<std::size_t>(kLeastRingBytes + share.load * kRingBytesPerCore));
+    }
+    Cabinet cabinet(share.controllers, ring ? &*ring : nullptr, gauges_);
+    os::ThreadSetup setup{fmt::format("cabinet-{}", number), {}, kPriority};
+    if (!options_.cpus.empty()) setup.cpus = {options_.cpus[number]};
+    const bool spins = options_.poll && !setup.cpus.empty();
+    os::set_up_thread(spins ? os::spinning_thread(setup.name, setup.cpus.front()) : setup);
+    ++ready_;
+    while (!is_stopping_) {
+      cabinet.step(!spins);
+      if (spins) os::pass_turn();
+    }
+    cabinet.finish();
+  }
+
+  const Options& options_;
+  Gauges& gauges_;
+  record::Source source_{record::Role::field, record::source_id("simulated devices"),
+                         record::new_life()};
+  std::atomic<std::size_t> ready_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  /// Last, so that they have ended before anything else is destroyed.
+  std::vector<std::future<void>> threads_;
+};
+
+}  // namespace
+
+void require_playable(const plant::Plant& plant) {
+  std::set<Address> taken;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (!plant::has_simulated_devices(controller)) continue;
+    for (const DeviceMap& device : controller.io.devices) {
+      if (!has_bit(controller.io.in_use(), device.coupler)) continue;
+      std::string_view obstacle = ModbusUnit::unsupported_in(device);
+      if (!taken.insert(device.address).second) obstacle = "another unit at its address";
+      if (device.address.is_unresolved()) obstacle = "a name with no address";
+      if (obstacle.empty()) continue;
+      throw InputError(fmt::format(
+          "{}:{}: {}/{} cannot be simulated, since it has {}. Leave out the controller's 'model', "
+          "and supply its devices yourself",
+          plant.file.string(), controller.source_line, controller.name,
+          controller.io.couplers[device.coupler].name, obstacle));
+    }
+  }
+}
+
+double cpu_of_playing(const plant::Controller& controller) {
+  if (!plant::has_simulated_devices(controller)) return 0;
+  double cores = 0;
+  for (const DeviceMap& device : controller.io.devices) {
+    cores += device.enip
+                 ? to_ms(kCostOfAdapter) / to_ms(device.poll)
+                 : to_ms(kCostOfModbusUnit) / to_ms(std::min(device.poll, controller.period));
+  }
+  return cores;
+}
+
+void play(const plant::Plant& plant, const Options& options, const os::Descriptor& stop) {
+  if (!plant::has_simulated_devices(plant)) {
+    throw InputError(plant.file.string() +
+                     ": no controller has both a 'model' and a [[controller.device]]");
+  }
+  require_playable(plant);
+  os::allow_all_descriptors();
+  std::optional<record::Mapping> file;
+  if (!options.gauges_file.empty() &&
+      file.emplace(options.gauges_file, record::Mapping::Access::write).bytes().size() !=
+          sizeof(Gauges)) {
+    throw InputError(options.gauges_file.string() + " is not a file of gauges");
+  }
+  Gauges unseen{};
+  Gauges& gauges = file ? gauges_in(*file) : unseen;
+  Crew crew(options, gauges);
+  for (const Share& share : share_out(plant, options.cpus)) crew.start(share);
+  while (!os::asked_to_stop(stop, kLookEvery)) {
+    crew.check();
+    if (crew.is_ready() && !gauges.are_ready.exchange(true)) os::log("The devices are ready");
+  }
+}
+
+}  // namespace vplc::devices

@@ -1,0 +1,79 @@
+#include "plant/generate/stock_io.hpp"
+
+#include <fmt/format.h>
+
+namespace vplc::plant {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The most that one request writes.
+constexpr std::uint32_t kBlockRegisters = 123;
+
+Duration rpi_at(Duration period) {
+  return std::clamp<Duration>(period, 2ms, 10s);
+}
+
+std::string blocks_of(std::string_view table, std::uint32_t bytes) {
+  std::vector<std::string> blocks;
+  for (std::uint32_t first = 0; first < bytes / 2; first += kBlockRegisters) {
+    blocks.push_back(fmt::format(R"({{ table = "{}", first = {}, count = {} }})", table, first,
+                                 std::min(bytes / 2 - first, kBlockRegisters)));
+  }
+  return fmt::format("[{}]", fmt::join(blocks, ", "));
+}
+
+}  // namespace
+
+// The least that a description may give.
+Duration StockIo::watchdog_at(Duration period) const {
+  return std::max(6 * period, kind_ == IoKind::enip ? 4 * (period + rpi_at(period)) : Duration());
+}
+
+std::string StockIo::next_ip() {
+  constexpr std::uint32_t kFirst = 0x7F01'0000;
+  constexpr std::uint32_t kEnd = 0x7FFF'0000;
+  do {
+    if (++last_ip_ == kEnd) last_ip_ = kFirst;
+  } while (last_ip_ % 256 == 0 || last_ip_ % 256 == 255);
+  return format_ip(last_ip_);
+}
+
+std::string StockIo::keys_of(const Plant& plant, const Controller& placed) const {
+  std::vector<std::string> hosts;
+  for (const std::uint32_t host : placed.seats) {
+    if (hosts.size() < kHosts) hosts.push_back(fmt::format("\"{}\"", plant.hosts[host].name));
+  }
+  return fmt::format("hosts = [{}]\nwatchdog = \"{}\"\n", fmt::join(hosts, ", "),
+                     format_duration(watchdog_at(placed.period)));
+}
+
+std::string StockIo::tables_of(const DrawnController& controller) {
+  const Duration period = controller.period;
+  const std::string originator = kind_ == IoKind::enip ? next_ip() : "";
+  std::string text;
+  for (const std::vector<CouplerSize>& segment : controller.segments) {
+    for (const CouplerSize& size : segment) {
+      text += text.empty() ? fmt::format("[[controller.device]]\nname = \"head\"\n{}\n",
+                                         fmt::join(kKeysOfHead, "\n"))
+                           : "[[controller.device]]\n";
+      if (kind_ == IoKind::enip) {
+        text += fmt::format(
+            "inputs = {}\noutputs = {}\n"
+            R"(enip = {{ address = "{}:44818", originator = "{}", rpi = "{}", )"
+            "input_assembly = 100, output_assembly = 150, config_assembly = 151 }}\n",
+            size.inputs, size.outputs, next_ip(), originator, format_duration(rpi_at(period)));
+      } else {
+        text += fmt::format(
+            "own_watchdog = \"{}\"\n[controller.device.modbus]\naddress = \"{}:5020\"\n"
+            "read = {}\nwrite = {}\nwatchdog_register = 1000\n",
+            format_duration(watchdog_at(period) + 2 * period), next_ip(),
+            blocks_of("input_registers", size.inputs),
+            blocks_of("holding_registers", size.outputs));
+      }
+    }
+  }
+  return text;
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "plant/generate/reference_load.hpp"
+
+namespace vplc::plant {
+
+/// Describes a stock device in the place of each coupler of the reference load. Each has a loopback
+/// address of its own, and is exchanged with once a period.
+class StockIo {
+ public:
+  /// Of a controller with a standby.
+  static constexpr std::size_t kHosts = 3;
+
+  /// The addresses follow the /24 at `network`.
+  StockIo(IoKind kind, std::uint32_t network) : kind_(kind), last_ip_(network + 255) {}
+
+  /// Its `hosts` and `watchdog`. `placed` is the controller in a plant that has couplers.
+  [[nodiscard]] std::string keys_of(const Plant& plant, const Controller& placed) const;
+  std::string tables_of(const DrawnController& controller);
+
+ private:
+  [[nodiscard]] Duration watchdog_at(Duration period) const;
+  std::string next_ip();
+
+  IoKind kind_;
+  std::uint32_t last_ip_;
+};
+
+}  // namespace vplc::plant

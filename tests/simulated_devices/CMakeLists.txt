@@ -1,0 +1,1 @@
+vplc_test(simulated_devices vplc_devices)
