@@ -62,9 +62,12 @@ An old output followed a newer one 6 times in three minutes, and twice in two wi
 |---|---|
 | Dies | No, as above |
 | Moves since the device is silent and its own tests fail | No. In one history its cable is cut and the write is lost, so the successor must write within three periods. In the other the device holds the write for longer, and the cable is cut or loses the tests. No answer reaches any host in either before then. An acknowledgement by TCP changes nothing, since the answer may be lost behind it |
-| Is drained, or gives the controller back | Yes. It could keep its connection after its last write, and the successor could wait for its word that this is answered. That is not built |
+| Is drained, or gives the controller back | Yes, and it is built. It writes the last outputs once, and offers its role only when they are answered. Otherwise it scans on, and tries again |
 
-The moves under 3% of loss were of the second kind and, for each of those, a return of the third. So up to half of those six old outputs were avoidable. All needed a device that carries out a write after a later one from another connection, which the manual rules out.
+The moves under 3% of loss were of the second kind and, for each of those, a return of the third. All six needed a device that carries out a write after a later one from another connection, which the manual rules out.
+
+The other way was for the successor to wait for its predecessor's word. That needs a new message, and a lost write would then pause the outputs for as long as the successor waits. With the way chosen it only puts off the handover.
+After eight scans it goes ahead anyway, or a device that always takes over half a period would keep a host from being drained. With the default `watchdog`, one that has held a write for so long has tripped.
 
 **A pulse during a death.** A proof holds only for a device that one host at a time may read: one whose watchdog any request feeds, or an adapter with unicast inputs. For all others it is a missing feature, and the loss is told by status bit 4.
 

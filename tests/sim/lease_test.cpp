@@ -63,6 +63,24 @@ TEST(Lease, AnyHostMayBeDrainedAndSwitchedOff) {
     host.stop();
   };
   EXPECT_LE(worst_gap(fault), 1.5);
+  EXPECT_LE(worst_gap(fault, kPeriod * 2 / 3), 2);
+}
+
+/// A Line's end checks the order.
+TEST(Lease, AWriteThatIsHeldInADrainTakesNoOutputBack) {
+  Line usual;
+  const Duration start = usual.world.now();
+  usual.world.host(0).set_presence(replica::Presence::draining);
+  while (usual.device(kValve).log.back().host == 0) usual.world.run_for(kPeriod / 10);
+  for (int scans = 1; scans <= 3; ++scans) {
+    Line line;
+    line.world.host(0).set_presence(replica::Presence::draining);
+    line.world.run_for(std::max(usual.world.now() - start - scans * kPeriod, Duration()));
+    line.device(kValve).hold_up = kPeriod * 5 / 2;
+    line.world.run_for(500ms);
+    EXPECT_NE(line.primary(), 0);
+    EXPECT_EQ(line.motor_starts(), 1);
+  }
 }
 
 /// In how many of 100 histories a device goes safe or pauses as long, while that host loses a share

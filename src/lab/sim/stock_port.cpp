@@ -109,6 +109,7 @@ class Driver final : public device::Driver {
     reading_->inputs.resize(map_.inputs.size);
     if (reading_->written == Writing::nothing) return;
     Timeline& timeline = cable_.around.timeline;
+    reading_->ended = ends_at_ += device.hold_up;
     const Duration trip = way + std::exchange(device.hold_up, {});
     timeline.after(
         trip, [&device, write = StockDevice::Write{timeline.now() + trip, cable_.host,

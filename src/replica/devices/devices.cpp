@@ -408,6 +408,7 @@ void Devices::end_term() {
   orders_.served = joining_ = 0;
   look_at_ = kNever;
   paths.forget();
+  handover_ = {};
   port_->order(orders_);
 }
 
@@ -457,6 +458,7 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   const Instant usual = next_scan - timing.period + std::min(timing.lead, timing.period / 2);
   orders_.due = std::max({now, lease_.writes_from(), is_first || ledger.halted() ? now : usual});
   orders_.lease = lease_.until();
+  orders_.is_last = false;
   ordered_[scan.cycle % ordered_.size()] = scan;
   port_->order(orders_);
   look_at_ = ending_since_ != kNever ? now : orders_.due + timing.period * 3 / 10;
@@ -497,8 +499,22 @@ bool Devices::may_end_run(bool wants, const Ledger& ledger, Instant now) {
   return wants && (owed(ledger, now) == 0 || now - ending_since_ >= kLastAttempt);
 }
 
+bool Devices::may_hand_over(Instant now) {
+  bool rests = true;
+  for (const std::size_t number : Bits(valid_ & orders_.served)) {
+    const DeviceMap& device = *context_.spec.io.device_of(number);
+    if (device.enip || context_.spec.io.couplers[number].outputs.size == 0) continue;
+    fetch(number);
+    rests = rests && seen_[number].report->rests_in == scan_.cycle;
+  }
+  if (rests || !handover_.waits(orders_, now)) return true;
+  if (!std::exchange(orders_.is_last, true)) port_->order(orders_);
+  return false;
+}
+
 void Devices::poll(Instant now, bool is_primary) {
   paths.poll(now);
+  handover_.poll(now);
   parting_.poll(now, is_primary);
   if (!is_primary) ending_since_ = kNever;
   if (now < look_at_) return;

@@ -7,6 +7,7 @@
 //    go on until no device is owed its safe values.
 #pragma once
 
+#include "replica/devices/handover.hpp"
 #include "replica/devices/late_edges.hpp"
 #include "replica/devices/lease.hpp"
 #include "replica/devices/parting.hpp"
@@ -44,11 +45,13 @@ class Devices {
   void on(const wire::DeviceWord& word, const Ledger* own);
   void poll(Instant now, bool is_primary);
   [[nodiscard]] Instant deadline() const {
-    return std::min({look_at_, paths.deadline(), parting_.deadline()});
+    return std::min({look_at_, handover_.deadline(), paths.deadline(), parting_.deadline()});
   }
 
   /// For the primary, whenever it could scan: whether it `wants` to end the run, and now may.
   bool may_end_run(bool wants, const Ledger& ledger, Instant now);
+  /// For a primary that would offer its role now, and has a choice.
+  bool may_hand_over(Instant now);
   /// The leases are about to end, and no scan has been halted for that yet.
   [[nodiscard]] bool must_halt() const { return is_ending() && !has_halted_; }
   /// This host must not exit yet, or devices could stay on.
@@ -161,6 +164,7 @@ class Devices {
   /// The present scan runs no program, so that the devices get their safe values.
   bool halts_ = false;
   Parting parting_{context_};
+  Handover handover_;
   /// When the newest outputs should have been answered.
   Instant look_at_ = kNever;
 

@@ -33,6 +33,11 @@ struct PortOrders {
   /// devices are only read.
   std::uint64_t cycle = 0;
   Instant due = kNever;
+  /// The same for an adapter whose connection it goes on with. It may be earlier.
+  Instant fenced_due = kNever;
+  Instant next_scan = kNever;
+  /// A handover is to follow. Each Modbus device gets these orders once, and is then only read.
+  bool is_last = false;
   /// It talks to these and no others.
   CouplerSet served = 0;
   /// By number.
@@ -71,6 +76,8 @@ struct DeviceReport {
   Instant read_at = Instant::min();
   /// When the newest that had written anything began.
   Instant fed_at = Instant::min();
+  /// It has answered every write, and gets no more under the orders of this cycle.
+  std::uint64_t rests_in = 0;
   /// Those of a device that was connected.
   std::uint32_t failures = 0;
   /// How often each latched input has changed from one reading to the next.

@@ -137,6 +137,12 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
   report.read_at = steward.now_;
   report.first_read_at = std::min(report.first_read_at, report.read_at);
   if (reading.written != device::Writing::nothing) report.fed_at = reading.began;
+  const PortOrders& orders = steward.orders_;
+  if (orders.is_last && reading.number == orders.cycle && steward.passed_on_ == orders.cycle &&
+      !orders.io->device_of(number)->enip) {
+    write_nothing(true);
+    report.rests_in = orders.cycle;
+  }
   publish();
 }
 
@@ -154,10 +160,10 @@ void Steward::Charge::on_state(const std::string& state) {
   steward.outside_.tell(*steward.orders_.io, number, state);
 }
 
-void Steward::Charge::write_nothing() const {
+void Steward::Charge::write_nothing(bool sets_up) const {
   device::Orders orders = steward.orders_.devices[number].orders;
   orders.writing = device::Writing::nothing;
-  orders.sets_up = false;
+  orders.sets_up = sets_up;
   driver->order(orders);
 }
 

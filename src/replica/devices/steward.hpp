@@ -45,7 +45,7 @@ class Steward {
     void on_reading(const device::Reading& reading) override;
     void on_failure(bool was_connected) override;
     void on_state(const std::string& state) override;
-    void write_nothing() const;
+    void write_nothing(bool sets_up = false) const;
     void publish();
 
     Steward& steward;

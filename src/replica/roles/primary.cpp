@@ -678,7 +678,10 @@ void Primary::review(Instant now, bool urgent) {
 }
 
 bool Primary::may_offer(Instant now) const {
-  return succession_.may_offer(now) && frames_ == Frames::sent;
+  Devices* const devices = copy_.context.devices;
+  return succession_.may_offer(now) && frames_ == Frames::sent &&
+         (devices == nullptr || devices->paths.is_better(group_.seat_at(0)) ||
+          devices->may_hand_over(now));
 }
 
 CouplerSet Primary::voters_heard() const {
