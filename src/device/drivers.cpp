@@ -36,6 +36,10 @@ std::string Drivers::prepare(const IoMap& io, std::size_t coupler, Address addre
   return "";
 }
 
+void Drivers::flush() {
+  shared_->stations.outbox.flush();
+}
+
 enip::Stations& Drivers::stations() {
   return shared_->stations;
 }

@@ -23,6 +23,8 @@ class Drivers {
                                Listener& listener, const Memory& inherited = {});
   /// Sets up what a driver would need of this machine, and sends nothing. Returns any obstacle.
   std::string prepare(const IoMap& io, std::size_t coupler, Address address);
+  /// Sends the frames that the drivers have posted. It must follow each round of their steps.
+  void flush();
   [[nodiscard]] Filters& filters();
   [[nodiscard]] enip::Stations& stations();
 

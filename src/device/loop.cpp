@@ -30,6 +30,7 @@ void Loop::run(const std::stop_token& stop) {
       std::ranges::move(std::exchange(added_, {}), std::back_inserter(tasks));
     }
     std::erase_if(tasks, [&](const auto& task) { return !task->step(drivers, waits, os::now()); });
+    drivers.flush();
     if (is_stopping && tasks.empty()) return;
     // Only now, since one task's step can make another due.
     for (const auto& task : tasks) task->await(waits);

@@ -2,19 +2,29 @@
 
 #include <sys/socket.h>
 
+#include <array>
 #include <utility>
 
 #include "os/alarm.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::device {
+namespace {
+
+constexpr std::size_t kMostDatagrams = 64;
+
+}  // namespace
 
 struct Perishable::OfThread {
-  /// The kernel reads the length from here, and not from a register that was loaded earlier.
-  iovec content{};
+  /// The kernel reads the lengths from here, and not from a register that was loaded earlier.
+  std::array<iovec, kMostDatagrams> contents{};
   /// It stays set, since one lease serves many requests and setting a timer is dear.
   Instant armed = kNever;
-  os::Alarm alarm{[this] { content.iov_len = 0; }};
+  os::Alarm alarm{[this] { empty(); }};
+
+  void empty() {
+    for (iovec& content : contents) content.iov_len = 0;
+  }
 };
 
 Perishable::OfThread& Perishable::of_this_thread() {
@@ -22,19 +32,32 @@ Perishable::OfThread& Perishable::of_this_thread() {
   return state;
 }
 
-Perishable::Perishable(ByteView bytes, Instant deadline) : state_(of_this_thread()) {
+Perishable::Perishable(std::span<const ByteView> batch, Instant deadline)
+    : state_(of_this_thread()), count_(batch.size()) {
   // A signal of the old setting has come by the time that this returns.
   if (std::exchange(state_.armed, deadline) != deadline) state_.alarm.set(deadline);
-  state_.content = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
-  if (os::now() >= deadline) state_.content.iov_len = 0;
+  for (std::size_t each = 0; each < count_; ++each)
+    state_.contents.at(each) = {const_cast<std::uint8_t*>(batch[each].data()), batch[each].size()};
+  if (os::now() >= deadline) state_.empty();
 }
 
-ssize_t Perishable::send(const os::Descriptor& socket, const sockaddr_in* peer) const {
-  const msghdr message{.msg_name = const_cast<sockaddr_in*>(peer),
-                       .msg_namelen = peer != nullptr ? socklen_t{sizeof *peer} : 0,
-                       .msg_iov = &state_.content,
-                       .msg_iovlen = 1};
+ssize_t Perishable::send(const os::Descriptor& socket) const {
+  const msghdr message{.msg_iov = state_.contents.data(), .msg_iovlen = 1};
   return sendmsg(socket.get(), &message, MSG_NOSIGNAL);
+}
+
+std::uint64_t Perishable::send(const os::Descriptor& socket, const sockaddr_in* peers) const {
+  std::array<mmsghdr, kMostDatagrams> messages;
+  for (std::size_t each = 0; each < count_; ++each)
+    messages[each] = {
+        {const_cast<sockaddr_in*>(&peers[each]), sizeof *peers, &state_.contents[each], 1}};
+  // It stops at one that fails, which is left out.
+  for (std::size_t next = 0; next < count_; ++next)
+    next += std::max(sendmmsg(socket.get(), &messages[next], count_ - next, 0), 0);
+  std::uint64_t sent = 0;
+  for (std::size_t each = 0; each < count_; ++each)
+    sent |= std::uint64_t{messages[each].msg_len > 0 ? 1U : 0U} << each;
+  return sent;
 }
 
 }  // namespace vplc::device

@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <sys/types.h>
 
+#include <span>
+
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "os/descriptor.hpp"
@@ -15,18 +17,23 @@ namespace vplc::device {
 class Perishable {
  public:
   /// Throws std::system_error if the thread can get no timer.
-  Perishable(ByteView bytes, Instant deadline);
+  Perishable(ByteView bytes, Instant deadline) : Perishable(std::span(&bytes, 1), deadline) {}
+  /// For up to 64 datagrams.
+  Perishable(std::span<const ByteView> batch, Instant deadline);
   Perishable(const Perishable&) = delete;
   Perishable& operator=(const Perishable&) = delete;
 
   /// Gives the system call's result, which is 0 after the deadline.
-  [[nodiscard]] ssize_t send(const os::Descriptor& socket, const sockaddr_in* peer = nullptr) const;
+  [[nodiscard]] ssize_t send(const os::Descriptor& socket) const;
+  /// With a peer for each datagram. Gives a bit for each that was sent with its bytes.
+  [[nodiscard]] std::uint64_t send(const os::Descriptor& socket, const sockaddr_in* peers) const;
 
  private:
   struct OfThread;
   static OfThread& of_this_thread();
 
   OfThread& state_;
+  std::size_t count_;
 };
 
 }  // namespace vplc::device

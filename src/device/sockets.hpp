@@ -37,7 +37,6 @@ inline int connect_to(const os::Descriptor& socket, Address peer) {
 struct Arrival {
   std::uint32_t sender = 0;
   ByteView bytes;
-  std::uint16_t port = 0;
 };
 
 /// The next datagram, or as much of it as has room.
@@ -47,7 +46,7 @@ inline std::optional<Arrival> receive_from(const os::Descriptor& socket, ByteSpa
   const ssize_t size = recvfrom(socket.get(), room.data(), room.size(), 0,
                                 reinterpret_cast<sockaddr*>(&name), &length);
   if (size < 0) return std::nullopt;
-  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size), ntohs(name.sin_port)};
+  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size)};
 }
 
 }  // namespace vplc::device

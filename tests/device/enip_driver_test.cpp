@@ -47,6 +47,7 @@ class EnipDriver : public testing::Test, device::Listener {
   void step() {
     driver->hurry();
     driver->step(waits_, now);
+    stations_.outbox.flush();
   }
 
   /// A scan, and inputs one RPI later.
@@ -62,11 +63,12 @@ class EnipDriver : public testing::Test, device::Listener {
     const sockaddr_in peer = device::name_of({ip_, kIoPort});
     sendto(adapter_.get(), packet.data(), packet.size(), 0,
            reinterpret_cast<const sockaddr*>(&peer), sizeof peer);
-    for (const Instant end = os::now() + 60s; readings_ < produced_; driver->step(waits_, now)) {
+    for (const Instant end = os::now() + 60s; readings_ < produced_; stations_.outbox.flush()) {
       ASSERT_LT(os::now(), end);
       driver->await(waits_);
       waits_.until(end);
       waits_.wait();
+      driver->step(waits_, now);
     }
   }
 

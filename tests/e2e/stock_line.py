@@ -33,6 +33,7 @@ END_PROGRAM
 
 # Once the file $FREEZE_IF exists, this stops the process on its way into the kernel with outputs.
 FREEZER = r"""
+#define _GNU_SOURCE
 #include <netinet/in.h>
 #include <signal.h>
 #include <stdlib.h>
@@ -42,11 +43,16 @@ FREEZER = r"""
 
 ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
   const unsigned char* bytes = message->msg_iov->iov_base;
-  const struct sockaddr_in* to = message->msg_name;
-  if ((to ? to->sin_port == htons(2222) : message->msg_iov->iov_len == 17 && bytes[7] == 16) &&
+  if (!message->msg_name && message->msg_iov->iov_len == 17 && bytes[7] == 16 &&
       unlink(getenv("FREEZE_IF")) == 0)
     raise(SIGSTOP);
   return syscall(SYS_sendmsg, socket, message, flags);
+}
+
+int sendmmsg(int socket, struct mmsghdr* messages, unsigned count, int flags) {
+  const struct sockaddr_in* to = messages->msg_hdr.msg_name;
+  if (to && to->sin_port == htons(2222) && unlink(getenv("FREEZE_IF")) == 0) raise(SIGSTOP);
+  return syscall(SYS_sendmmsg, socket, messages, count, flags);
 }
 """
 

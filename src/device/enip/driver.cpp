@@ -4,11 +4,6 @@
 
 #include <bit>
 
-#include "device/perishable.hpp"
-#include "device/sockets.hpp"
-#include "net/expiry.hpp"
-#include "os/clock.hpp"
-
 namespace vplc::enip {
 namespace {
 
@@ -25,9 +20,6 @@ constexpr int kSafePackets = 2;
 /// In any time it sends at most this many packets more than that time has whole RPIs.
 constexpr int kMostEarlyPackets = 3;
 constexpr int kInputsPerWatchdog = 3;
-/// A flood must leave time for the thread's other devices.
-constexpr int kMostPacketsAtOnce = 64;
-constexpr std::size_t kRoomForPacket = 600;
 constexpr const char* kQueued = "its inputs wait in a queue on their way";
 
 }  // namespace
@@ -70,7 +62,6 @@ Instant Driver::next_packet_at() const {
 
 void Driver::await(device::Waits& waits) const {
   if (station_) station_->await(waits);
-  if (link_) waits.add(link_->socket.get(), POLLIN);
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
   proof_.await(waits);
@@ -81,8 +72,7 @@ void Driver::await(device::Waits& waits) const {
 void Driver::step(device::Waits& waits, Instant now) {
   if (now >= lease_) lease_ = Instant::min();
   try {
-    if (station_) dropped_ += station_->step(waits, lease_);
-    if (link_ && (waits.take(link_->socket.get()) || now >= link_->fails_at)) receive(now);
+    if (station_) dropped_ += station_->step(waits, lease_, link_ && now >= link_->fails_at, now);
     if (now < lease_ && !has_left()) work(waits, now);
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
@@ -111,8 +101,7 @@ void Driver::work(device::Waits& waits, Instant now) {
   }
   if (now < next_packet_at() && (writes() || !is_leaving_)) return;
   if (!is_leaving_ || (writes() && link_->safe_packets < kSafePackets)) return send(now);
-  link_.reset();
-  proof_.end();
+  link_down();
   session_.emplace(filters_, adapter_, station_->ip(), terms_, Session::Goal::close, now);
 }
 
@@ -121,8 +110,9 @@ void Driver::begin(device::Waits& waits, Instant now) {
   const std::optional<std::string> obstacle = filters_.guard(adapter_.ip);
   if (obstacle && !obstacle->empty()) throw std::runtime_error(*obstacle);
   is_filtered_ = obstacle.has_value();
-  station_.emplace(stations_.towards(adapter_.ip, terms_.originator), adapter_.ip);
-  dropped_ += station_->step(waits, lease_);
+  station_.emplace(stations_.towards(adapter_.ip, terms_.originator), adapter_.ip,
+                   static_cast<device::Row&>(*this), now);
+  dropped_ += station_->step(waits, lease_, false, now);
   if (inherited_.own_ip == 0) {
     station_->announce(now, now - kReopenAfter / 2);
     station_->remind();
@@ -182,44 +172,46 @@ Duration Driver::granted_timeout() const {
 }
 
 void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now) {
-  link_ = Link{legacy,
-               station_->open(),
-               now,
-               now + patience,
-               now,
-               now,
-               Lag(legacy.input_interval_us * 1us, delay, now)};
+  station_->open(now);
+  if (is_filtered_) station_->frames().note_filter();
+  link_ =
+      Link{legacy, now, now + patience, now, now, Lag(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
   silent_since_ = now + legacy.input_interval_us * 1us;
 }
 
-void Driver::receive(Instant now) {
-  std::array<std::uint8_t, kRoomForPacket> room{};
-  for (int count = 0; count < kMostPacketsAtOnce; ++count) {
-    const std::optional<device::Arrival> arrival = device::receive_from(link_->socket, room);
-    if (!arrival) {
-      if (errno == EAGAIN) link_->emptied_at = now;
-      return;
-    }
-    const std::optional<Inputs> inputs = read_inputs(arrival->bytes, terms_);
-    if (inputs && arrival->sender == adapter_.ip && inputs->id == link_->input_id &&
-        (!link_->knows_input_number ||
-         (static_cast<std::int32_t>(inputs->number - link_->input_number) > 0 &&
-          now - link_->emptied_at < watchdog_))) {
-      station_->note_port(arrival->port);
-      take(*inputs, now);
-    } else {
-      ++dropped_;
-    }
-  }
+void Driver::link_down() {
+  stations_.outbox.withdraw(*this);
+  link_.reset();
+  proof_.end();
+  if (station_) station_->close();
 }
 
-void Driver::take(const Inputs& inputs, Instant now) {
+bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
+  if (!link_) return true;
+  const std::optional<Inputs> inputs = read_inputs(frame.bytes, terms_);
+  if (!inputs || inputs->id != link_->input_id ||
+      (link_->knows_input_number &&
+       (static_cast<std::int32_t>(inputs->number - link_->input_number) <= 0 ||
+        after <= now - watchdog_))) {
+    return false;
+  }
+  link_->heard_after = std::max(link_->heard_after, after);
+  station_->note_port(device::address_of(frame.peer).port);
+  try {
+    take(*inputs, std::clamp(now - frame.age, std::min(link_->heard_after, now), now), now);
+  } catch (const std::runtime_error& error) {
+    fail(error.what(), now);
+  }
+  return true;
+}
+
+void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   const Duration interval = link_->input_interval_us * 1us;
-  link_->lag.note(inputs.number - link_->input_number, now);
+  link_->lag.note(inputs.number - link_->input_number, came_at);
   link_->input_number = inputs.number;
   link_->knows_input_number = true;
-  silent_since_ = now + interval;
+  silent_since_ = came_at + interval;
   link_->announce_at = silent_since_ + std::max(interval, terms_.rpi);
   if (inputs.is_idle && link_->has_had_inputs)
     throw std::runtime_error("its inputs have gone idle");
@@ -227,13 +219,13 @@ void Driver::take(const Inputs& inputs, Instant now) {
   if (inputs.is_idle) return listener_.on_state("absent: it marks its inputs as idle");
   link_->has_had_inputs = true;
   link_->readings = std::min(link_->readings + 1, kReadingsToReturn);
-  if (proof_.note_inputs(link_->emptied_at)) link_->may_hold = 0;
+  if (proof_.note_inputs(link_->heard_after)) link_->may_hold = 0;
   judge_lag(now);
   // No packet in run mode can prove one that is only read until a deploy has added it.
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
   reading_.steady = link_->readings == kReadingsToReturn && !link_->is_late &&
                     (is_only_read || !proof_.keeps_out());
-  reading_.began = std::min({link_->emptied_at, now - link_->lag.excess(),
+  reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link_->may_be_on();
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
@@ -271,27 +263,34 @@ void Driver::send(Instant now) {
   const Instant deadline = drives ? std::min({lease_, orders_.until, now + watchdog_}) : lease_;
   if (now >= deadline) return;
   if (drives && !lapse_->empty()) throw std::runtime_error(*lapse_);
-  write_outputs(packet_, terms_, link_->output_id, ++link_->output_number, writes(),
+  write_outputs(packet_.bytes, terms_, link_->output_id, ++link_->output_number, writes(),
                 drives ? orders_.outputs : safe_);
-  if (is_filtered_) net::set_expiry(link_->socket, deadline);
-  const sockaddr_in peer =
-      device::name_of({adapter_.ip, static_cast<std::uint16_t>(link_->output_port)});
-  if (device::Perishable(packet_, deadline).send(link_->socket, &peer) <= 0 || !writes()) return;
+  packet_.writing = orders_.writing;
+  packet_.number = orders_.number;
+  packet_.at = now;
+  stations_.outbox.post(*this, station_->frames(),
+                        {device::peer_at({adapter_.ip, link_->output_port}), packet_.bytes},
+                        deadline);
+}
+
+void Driver::on_sent(Instant ended) {
+  if (packet_.writing == Writing::nothing) return;
+  const bool drives = packet_.writing == Writing::outputs;
   link_->has_run = true;
-  proof_.note_packet(drives, now);
+  proof_.note_packet(drives, packet_.at);
   link_->safe_packets = drives ? 0 : std::min(link_->safe_packets + 1, kSafePackets);
   reading_.written =
-      drives || link_->safe_packets == kSafePackets ? orders_.writing : Writing::nothing;
-  sent_at_ = now;
-  reading_.ended = os::now();
+      drives || link_->safe_packets == kSafePackets ? packet_.writing : Writing::nothing;
+  sent_at_ = packet_.at;
+  reading_.ended = ended;
   if (drives) reading_.is_reopened = false;
   // The quarter is for the ways there and back, and for the adapter's clock.
-  link_->clear_from = drives ? kNever
-                             : std::min(link_->clear_from,
-                                        std::max(now, reading_.ended) + granted_timeout() * 5 / 4);
-  reading_.number = orders_.number;
-  reading_.outputs.clear();
-  if (drives) reading_.outputs = orders_.outputs;
+  link_->clear_from =
+      drives ? kNever
+             : std::min(link_->clear_from, std::max(sent_at_, ended) + granted_timeout() * 5 / 4);
+  reading_.number = packet_.number;
+  const ByteView outputs = ByteView(packet_.bytes).last(drives ? safe_.size() : 0);
+  reading_.outputs.assign(outputs.begin(), outputs.end());
 }
 
 void Driver::fail(const std::string& cause, Instant now) {
@@ -299,8 +298,7 @@ void Driver::fail(const std::string& cause, Instant now) {
   const bool was_connected = link_ || (station_ && std::exchange(inherited_, {}).own_ip != 0);
   if (link_) may_hold_ = link_->may_be_on();
   session_.reset();
-  link_.reset();
-  proof_.end();
+  link_down();
   // The adapter is free once the old connection has timed out.
   if (was_connected) eager_until_ = now + 2 * terms_.timeout();
   paused_until_ = now + (now < eager_until_ ? std::min(terms_.rpi, kReopenAfter) : kReopenAfter);

@@ -13,11 +13,12 @@ namespace vplc::enip {
 /// The owner of one class 1 connection. A successor at the same address goes on with it. Nothing
 /// acknowledges outputs. But an adapter that outlives its timeout has had some packet meanwhile,
 /// which confirms `safe` if all of them had that.
-class Driver final : public device::Driver {
+class Driver final : public device::Driver, device::Row {
  public:
   Driver(device::Filters& filters, Stations& stations, Address adapter,
          const EnipConnection& connection, const CouplerMap& coupler, device::Listener& listener,
          const device::Memory& inherited);
+  ~Driver() override { stations_.outbox.withdraw(*this); }
 
   void lease(Instant until) override { lease_ = until; }
   void order(const device::Orders& orders) override;
@@ -54,9 +55,8 @@ class Driver final : public device::Driver {
 
   /// An open connection.
   struct Link : Legacy {
-    os::Descriptor socket;
-    /// Whatever is in the socket came after this.
-    Instant emptied_at;
+    /// Its newest inputs came after this.
+    Instant heard_after;
     Instant fails_at;
     Instant announce_at;
     /// The next packet's turn. New values may take it early.
@@ -78,7 +78,7 @@ class Driver final : public device::Driver {
     /// Inputs that come after this show that the adapter has none of the program's outputs.
     Instant clear_from = Instant::min();
 
-    [[nodiscard]] bool may_be_on() const { return may_hold != 0 || emptied_at < clear_from; }
+    [[nodiscard]] bool may_be_on() const { return may_hold != 0 || heard_after < clear_from; }
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
@@ -91,11 +91,13 @@ class Driver final : public device::Driver {
   void follow_session(device::Waits& waits, Instant now);
   /// Its inputs are known to have that `delay`.
   void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
-  void receive(Instant now);
-  void take(const Inputs& inputs, Instant now);
+  void link_down();
+  bool on_frame(const device::Frame& frame, Instant after, Instant now) override;
+  void take(const Inputs& inputs, Instant came_at, Instant now);
   void judge_lag(Instant now);
   void tell_of_service(Instant now);
   void send(Instant now);
+  void on_sent(Instant ended) override;
   void fail(const std::string& cause, Instant now);
 
   device::Filters& filters_;
@@ -127,7 +129,13 @@ class Driver final : public device::Driver {
   /// Between readings, it has what was last sent.
   device::Reading reading_;
   Instant sent_at_;
-  Bytes packet_;
+  /// What it has last posted.
+  struct {
+    Bytes bytes;
+    device::Writing writing = device::Writing::nothing;
+    std::uint64_t number = 0;
+    Instant at;
+  } packet_;
   Instant silent_since_ = kNever;
   std::uint64_t dropped_ = 0;
 };

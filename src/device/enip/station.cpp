@@ -8,10 +8,6 @@
 namespace vplc::enip {
 namespace {
 
-constexpr int kMostStraysAtOnce = 16;
-/// More than a knock has.
-constexpr std::size_t kRoomForStray = 8;
-
 os::Descriptor udp_socket() {
   return os::Descriptor(
       os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
@@ -36,10 +32,22 @@ std::uint32_t own_ip_towards(std::uint32_t adapter) {
 
 }  // namespace
 
-Station::Station(std::uint32_t ip, const std::optional<net::Route>& route)
-    : ip_(ip), strays_(io_socket(ip)) {
+Station::Station(std::uint32_t ip, std::string interface, const std::optional<net::Route>& route)
+    : ip_(ip),
+      interface_(std::move(interface)),
+      strays_(make_table(io_socket(ip), Instant::min())) {
   // Last, since it would stall the thread if a later failure ended it.
   if (route) moving_.emplace(ip, *route);
+}
+
+std::shared_ptr<device::Table> Station::make_table(os::Descriptor socket, Instant now) {
+  const auto key = [](std::uint64_t peer) { return device::address_of(peer).ip; };
+  const auto strays = [this](const device::Frame& frame, Instant read_at) {
+    const std::uint32_t sender = device::address_of(frame.peer).ip;
+    if (is_knock(frame.bytes)) answer_knock(sender, read_at);
+    return is_knock(frame.bytes);
+  };
+  return std::make_shared<device::Table>(device::frames_over(std::move(socket)), key, strays, now);
 }
 
 void Station::knock(Instant now) {
@@ -62,9 +70,8 @@ void Station::answer_knock(std::uint32_t host, Instant now) {
   if (now >= lease_) return;
   const auto odd =
       std::ranges::find_if(users_, [](const auto& user) { return user.second != kIoPort; });
-  if (odd == users_.end()) return door_.answer(strays_, host, now);
   // Another program may have that port here.
-  for (const std::uint16_t port : {odd->second, std::uint16_t{0}}) {
+  for (const std::uint16_t port : {odd == users_.end() ? kIoPort : odd->second, std::uint16_t{0}}) {
     try {
       return door_.answer(io_socket(ip_, port), host, now);
     } catch (const std::system_error&) {
@@ -73,14 +80,38 @@ void Station::answer_knock(std::uint32_t host, Instant now) {
   }
 }
 
-Station::User::User(Station& station, std::uint32_t adapter)
-    : station_(station), place_(station.users_.emplace(adapter, kIoPort)) {}
+Station::User::User(Station& station, std::uint32_t adapter, device::Row& row, Instant now)
+    : station_(station), row_(row), table_(station.shared_.lock()) {
+  if (!table_ && !station.interface_.empty()) {
+    // Of the sockets at one address, the kernel prefers those that name the interface, and then the
+    // newest. So on loopback too it passes over a standby's, and those of a primary that is frozen.
+    os::Descriptor socket = io_socket(ip());
+    setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, station.interface_.data(),
+               station.interface_.size());
+    station.shared_ = table_ = station.make_table(std::move(socket), now);
+  }
+  place_ = station.users_.emplace(adapter, kIoPort);
+  // An adapter's first inputs can overtake its answer to Forward_Open.
+  (table_ ? table_ : station.strays_)->add(adapter, row);
+}
 
-os::Descriptor Station::User::open() const {
+Station::User::~User() {
+  if (table_) table_->remove(row_);
+  station_.strays_->remove(row_);
+  station_.users_.erase(place_);
+}
+
+void Station::User::open(Instant now) {
+  if (!station_.interface_.empty()) return;
   os::Descriptor socket = io_socket(ip());
   // Port 0 matches any, and an adapter may send from any.
   os::checked(device::connect_to(socket, {place_->first, 0}), "route");
-  return socket;
+  table_ = station_.make_table(std::move(socket), now);
+  table_->add(place_->first, row_);
+}
+
+void Station::User::close() {
+  if (station_.interface_.empty()) table_.reset();
 }
 
 void Station::User::announce(Instant now, Instant unless_since) const {
@@ -94,35 +125,31 @@ void Station::User::remind() const {
 }
 
 void Station::User::await(device::Waits& waits) const {
-  if (place_ != station_.users_.begin()) return;
-  waits.add(station_.strays_.get(), POLLIN);
-  if (station_.moving_) waits.add(station_.moving_->descriptor(), POLLIN);
+  const bool is_first = place_ == station_.users_.begin();
+  const bool is_shared = !station_.interface_.empty();
+  if (table_ && (is_first || !is_shared)) waits.add(table_->frames().descriptor(), POLLIN);
+  if (is_first && !is_shared) waits.add(station_.strays_->frames().descriptor(), POLLIN);
+  if (is_first && station_.moving_) waits.add(station_.moving_->descriptor(), POLLIN);
 }
 
-std::uint64_t Station::User::step(device::Waits& waits, Instant lease) const {
+std::uint64_t Station::User::step(device::Waits& waits, Instant lease, bool insists, Instant now) {
   station_.lease_ = std::max(station_.lease_, lease);
   if (station_.moving_ && waits.take(station_.moving_->descriptor()))
     station_.moving_->answer(station_.lease_);
-  if (!waits.take(station_.strays_.get())) return 0;
-  std::uint64_t strangers = 0;
-  for (int count = 0; count < kMostStraysAtOnce; ++count) {
-    std::array<std::uint8_t, kRoomForStray> room{};
-    const std::optional<device::Arrival> stray = device::receive_from(station_.strays_, room);
-    if (!stray) break;
-    if (is_knock(stray->bytes)) {
-      station_.answer_knock(stray->sender, waits.woke_at());
-    } else if (!station_.users_.contains(stray->sender)) {
-      // An adapter's first inputs can overtake its answer to Forward_Open.
-      ++strangers;
-    }
-  }
-  return strangers;
+  std::uint64_t dropped = 0;
+  if (waits.take(station_.strays_->frames().descriptor())) dropped += station_.strays_->read(now);
+  // Its row may close it meanwhile.
+  if (const std::shared_ptr table = table_;
+      table && (waits.take(table->frames().descriptor()) || insists))
+    dropped += table->read(now);
+  return dropped;
 }
 
 Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
   if (originator == 0 || is_loopback({originator})) {
     const std::uint32_t ip = originator != 0 ? originator : own_ip_towards(adapter);
-    return stations_.try_emplace({ip, 0}, ip, std::nullopt).first->second;
+    return stations_.try_emplace({ip, 0}, ip, originator != 0 ? "lo" : "", std::nullopt)
+        .first->second;
   }
   const std::optional<net::Route> route = net::route_to(adapter);
   if (!route) throw std::runtime_error("no network of this machine leads to it");
@@ -133,7 +160,7 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
         fmt::format("its 'originator' {} must be a spare address in the network of {}",
                     format_ip(originator), route->interface));
   }
-  const auto [station, is_new] = stations_.try_emplace(key, originator, route);
+  const auto [station, is_new] = stations_.try_emplace(key, originator, route->interface, route);
   if (is_new) filters_.also_renew([originator, way = *route] { net::let_in(originator, way); });
   return station->second;
 }

@@ -6,6 +6,7 @@
 #include "base/address.hpp"
 #include "device/enip/knock.hpp"
 #include "device/filters.hpp"
+#include "device/table.hpp"
 #include "device/waits.hpp"
 #include "net/moving_address.hpp"
 
@@ -17,14 +18,17 @@ class Station {
   /// Its part in a Station, for one adapter. The first of them does the station's work.
   class User {
    public:
-    User(Station& station, std::uint32_t adapter);
-    ~User() { station_.users_.erase(place_); }
+    User(Station& station, std::uint32_t adapter, device::Row& row, Instant now);
+    ~User();
     User(const User&) = delete;
     User& operator=(const User&) = delete;
 
     [[nodiscard]] std::uint32_t ip() const { return station_.ip_; }
-    /// A socket that gets all of the adapter's packets for this address, and no others.
-    [[nodiscard]] os::Descriptor open() const;
+    /// Its row gets the adapter's packets from `open` until `close`, or for longer.
+    void open(Instant now);
+    void close();
+    /// While it is open.
+    [[nodiscard]] device::Frames& frames() const { return table_->frames(); }
     /// Its adapter sends from there.
     void note_port(std::uint16_t port) const { place_->second = port; }
     /// Draws a moving address here, unless that has been done since `unless_since`.
@@ -32,16 +36,19 @@ class Station {
     /// The same for its adapter alone, which may ignore announcements.
     void remind() const;
     void await(device::Waits& waits) const;
-    /// Returns how many packets have come from strangers.
-    [[nodiscard]] std::uint64_t step(device::Waits& waits, Instant lease) const;
+    /// Returns how many packets nothing took. Unless it `insists`, it reads only what woke it.
+    [[nodiscard]] std::uint64_t step(device::Waits& waits, Instant lease, bool insists,
+                                     Instant now);
 
    private:
     Station& station_;
     std::multimap<std::uint32_t, std::uint16_t>::iterator place_;
+    device::Row& row_;
+    std::shared_ptr<device::Table> table_;
   };
 
-  /// The address moves if there is a `route`.
-  Station(std::uint32_t ip, const std::optional<net::Route>& route);
+  /// An address that is one controller's alone has an `interface`. It moves if there is a `route`.
+  Station(std::uint32_t ip, std::string interface, const std::optional<net::Route>& route);
 
   /// For a host that does not have the moving address: see knock.hpp.
   void knock(Instant now);
@@ -49,12 +56,17 @@ class Station {
   [[nodiscard]] const Door& door() const { return door_; }
 
  private:
+  std::shared_ptr<device::Table> make_table(os::Descriptor socket, Instant now);
   void answer_knock(std::uint32_t host, Instant now);
 
   std::uint32_t ip_;
+  std::string interface_;
   std::optional<net::MovingAddress> moving_;
-  /// It gets what no user's socket does.
-  os::Descriptor strays_;
+  /// It gets what no other socket does.
+  std::shared_ptr<device::Table> strays_;
+  /// That of all users, if there is an `interface_`. Otherwise other threads and processes have the
+  /// address too, so each user has a socket that is connected to its adapter.
+  std::weak_ptr<device::Table> shared_;
   /// Their adapters, and the ports that those send from.
   std::multimap<std::uint32_t, std::uint16_t> users_;
   /// The latest that a user has had. They are all of one controller, if the address moves.
@@ -73,6 +85,8 @@ class Stations {
   Station& towards(std::uint32_t adapter, std::uint32_t originator);
   /// Null unless that address moves, and `towards` has made its station.
   Station* moving_at(std::uint32_t originator);
+
+  device::Outbox outbox;
 
  private:
   device::Filters& filters_;

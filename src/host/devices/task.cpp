@@ -44,6 +44,7 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   if (io_ != orders.value().io) follow_names();
   look_out(waits, now);
   steward_.step(waits, now);
+  drivers.flush();
   steward_.describe(report_);
   judge_silences(waits.woke_at());
   orders.value().test != report_.test ? begin_test(now) : follow_test(waits, now);

@@ -250,9 +250,14 @@ class OnLoopback(PlantCase):
     def test_a_drill_checks_what_was_sent(self):
         if os.geteuid() != 0:
             self.skipTest("the mock needs root")
-        _, events = self.start_script("enip_adapter.py", self.ip)
+        adapter, events = self.start_script("enip_adapter.py", self.ip)
+        # The kernel prefers a connected socket that last got a packet on the same CPU.
+        os.sched_setaffinity(adapter.pid, [max(os.sched_getaffinity(0))])
         report = self.drill("--duration", "6s", "--fault", "2s:kill:host1")
         self.assertGreater(report["takeovers"], 0)
         self.assertGreater(report["outputs_checked"], 0)
         self.assertEqual(report["safe_trips"], 0)
         self.assertNotIn("timed out", milestones(events)[:-1])
+        # The dead host still has its sockets, at the same address.
+        self.assertGreater(max(each.get("echo", 0) for each in events()),
+                           max(each.get("count", 0) for each in events()) - 10)

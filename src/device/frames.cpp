@@ -1,0 +1,105 @@
+#include "device/frames.hpp"
+
+#include <array>
+#include <cstring>
+
+#include "device/perishable.hpp"
+#include "device/sockets.hpp"
+#include "net/expiry.hpp"
+
+namespace vplc::device {
+namespace {
+
+constexpr std::size_t kRoomForFrame = 600;
+/// What waits for one device's ARP must not keep out the frames for 63 others.
+constexpr int kSendBuffer = 8 << 20;
+constexpr int kReceiveBuffer = 1 << 20;
+
+class Inbox {
+ public:
+  Inbox() {
+    for (std::size_t each = 0; each < Frames::kBatch; ++each) prepare(each);
+  }
+
+  std::span<const Frame> fill(int socket) {
+    const int count = recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
+    if (count <= 0) return {};
+    timespec now{};
+    clock_gettime(CLOCK_REALTIME, &now);
+    for (std::size_t each = 0; each < static_cast<std::size_t>(count); ++each) {
+      const Slot& slot = slots_[each];
+      timespec came = now;
+      if (const cmsghdr* const note = CMSG_FIRSTHDR(&headers_[each].msg_hdr))
+        std::memcpy(&came, CMSG_DATA(note), sizeof came);
+      frames_[each] = {
+          peer_at({ntohl(slot.name.sin_addr.s_addr), ntohs(slot.name.sin_port)}),
+          ByteView(slot.bytes).first(headers_[each].msg_len),
+          std::chrono::seconds(now.tv_sec - came.tv_sec) + Duration(now.tv_nsec - came.tv_nsec)};
+      prepare(each);
+    }
+    return std::span(frames_).first(count);
+  }
+
+ private:
+  struct Slot {
+    sockaddr_in name;
+    iovec room;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> note;
+    std::array<std::uint8_t, kRoomForFrame> bytes;
+  };
+
+  void prepare(std::size_t each) {
+    Slot& slot = slots_[each];
+    slot.room = {slot.bytes.data(), slot.bytes.size()};
+    headers_[each].msg_hdr = {&slot.name, sizeof slot.name, &slot.room,
+                              1,          slot.note.data(), slot.note.size()};
+  }
+
+  std::array<mmsghdr, Frames::kBatch> headers_{};
+  std::array<Slot, Frames::kBatch> slots_{};
+  std::array<Frame, Frames::kBatch> frames_;
+};
+
+class UdpFrames final : public Frames {
+ public:
+  explicit UdpFrames(os::Descriptor socket) : socket_(std::move(socket)) {
+    set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    set_option(socket_, SOL_SOCKET, SO_SNDBUFFORCE, kSendBuffer);
+    set_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBuffer);
+  }
+
+  [[nodiscard]] int descriptor() const override { return socket_.get(); }
+  void note_filter() override { is_filtered_ = true; }
+
+  std::span<const Frame> receive() override {
+    thread_local const auto inbox = std::make_unique<Inbox>();
+    return inbox->fill(socket_.get());
+  }
+
+  std::uint64_t send(std::span<const Frame> batch, Instant deadline) override {
+    // A lease that never ends is stamped as none, so the stamp cannot come round.
+    if (is_filtered_ && deadline != expiry_) net::set_expiry(socket_, deadline);
+    expiry_ = deadline;
+    std::array<sockaddr_in, kBatch> names;
+    std::array<ByteView, kBatch> contents;
+    for (std::size_t each = 0; each < batch.size(); ++each) {
+      names[each] = name_of(address_of(batch[each].peer));
+      contents[each] = batch[each].bytes;
+    }
+    return Perishable(std::span(contents).first(batch.size()), deadline)
+        .send(socket_, names.data());
+  }
+
+ private:
+  os::Descriptor socket_;
+  bool is_filtered_ = false;
+  Instant expiry_ = Instant::min();
+};
+
+}  // namespace
+
+std::unique_ptr<Frames> frames_over(os::Descriptor socket) {
+  return std::make_unique<UdpFrames>(std::move(socket));
+}
+
+}  // namespace vplc::device
