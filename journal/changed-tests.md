@@ -547,7 +547,7 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 | A failed resume that ends the old run | **Still loose.** It may, if it answers `unknown` |
 | No couplers on two hosts | **Still a refusal,** with [a checked proof](bugs/kb22-two-hosts.md) |
 | `vital` 38001986 and `crossed` 81530971 | **Still no seeded test.** A scripted one marks the first one's bug |
-| `Multicast.AHostMayDieAsItFails` | **Still 2.1 periods, and 8 seeds excused.** `KnownBugMulticast` marks the excused case |
+| `Multicast.AHostMayDieAsItFails` | The 52 seeds with no excuse must now stay under 1.5 periods, and take up to 1.23. **The other 8 still have 2.1.** `KnownBugMulticast` marks their case |
 | The burst after a pause, and the two `Lag` tests with no multicast | The burst may be 1.75 times the usual, where 2 passed. It has grown from 1.55 to 1.69 unseen, so the first draft's 1.5 is still missed. Both `Lag` tests run with multicast too, with limits just above what it takes |
 | The simulated operator's forced resumes, starts and resets, and its excuse for a removed host | **Still loose** |
 | The checker's last 5 s, and `slow:2x` | A drill waits until each field has checked its watchdogs up to the end, and has no result if one that answers never does. `slow:2x` does what the manual says, and no test's limit depends on it |
@@ -656,10 +656,12 @@ A model tester read these changes. The test of upgrades with a stop is gone, and
 | The expected failure of a standby with no inputs became `NoInputs` | Stricter. It closes both other hosts' ports, since a sound third now steps in |
 | `Lease.AHostThatLosesFewPacketsSeldomStopsTheLine` | Stricter, but it passes because the simulator's driver was changed to imitate the fix. Only `lost_answer_test` tries the real one |
 
-## Changed with CI's phases, and not yet read by another
+## Changed with CI's phases
 
-| Test | Change |
-|---|---|
-| `test_a_network_that_drops_multicast_trips_nothing_and_is_named_until_it_is_mended` | It judges the alarm that it waited for. It used to ask again, and failed once when a copy had moved in between |
-| `test_every_route_is_described_and_answers_as_described` | It makes the new call `shutdown` last |
-| Python modules with the sanitizers | CI runs only those of `tests/sanitized.txt`. See [CI in phases](ci-in-phases.md) |
+A model that made none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_network_that_drops_multicast_trips_nothing_and_is_named_until_it_is_mended` | It judges the alarm that it waited for. It used to ask again, and failed once when a copy had moved in between | The same demand on the text, and the same limits. **Slightly weaker:** one look must show the alarm, where two had to. Neither version shows that it lasts until the mend |
+| `test_every_route_is_described_and_answers_as_described` | It makes the new call `shutdown` last | As strict. That call still gets its 401 and 403 in the loop, and must succeed at the end |
+| Python modules with the sanitizers | CI runs only those of `tests/sanitized.txt`. See [CI in phases](ci-in-phases.md) | The names select the same modules as the patterns did. **Weaker than 0.7.0,** at 43 modules of 225. None of them uses `--xdp`, and none is from `e2e/install`, so run all modules before a release |

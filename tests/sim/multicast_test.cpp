@@ -74,12 +74,13 @@ TEST(Multicast, AHostMayDieAsItFails) {
     Scenario plant(kFifteen, seed);
     plant.run_periods(20);
     // A primary that dies cannot repeat the frame that was lost just then.
-    if (seed % 3 == 0 && seed % 5 < 2) plant.world.excuse_deadlines();
+    const bool loses_a_frame = seed % 3 == 0 && seed % 5 < 2;
+    if (loses_a_frame) plant.world.excuse_deadlines();
     plant.world.cut(is_to_group, 1h);
     plant.run_periods(static_cast<double>(seed % 5));
     plant.host(seed % 3).crash();
     EXPECT_TRUE(plant.becomes_healthy());
-    EXPECT_LT(plant.longest_gap(), 2.1);
+    EXPECT_LT(plant.longest_gap(), loses_a_frame ? 2.1 : 1.5) << seed;
   }
 }
 
