@@ -34,9 +34,10 @@ endfunction()
 set(VPLC_ISOLATE ${PROJECT_SOURCE_DIR}/scripts/isolate)
 
 # Builds the current folder as the GoogleTest program <name>_test. Further arguments are what it
-# may use, and REAL if its tests run threads or sockets against the clock.
+# may use, REAL if its tests run threads or sockets against the clock, and FIRST with a filter for
+# the long tests, so that the run does not end with a wait for one of them.
 function(vplc_test name)
-  cmake_parse_arguments(test REAL "" "" ${ARGN})
+  cmake_parse_arguments(test REAL FIRST "" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
@@ -47,8 +48,12 @@ function(vplc_test name)
     set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${VPLC_ISOLATE})
     set(properties PROPERTIES LABELS real RESOURCE_GROUPS 2,cpus:1)
   endif()
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 120 ${properties})
+  set(discovery ${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+  if(test_FIRST)
+    gtest_discover_tests(${discovery} TEST_FILTER ${test_FIRST} PROPERTIES COST 90)
+    list(APPEND discovery TEST_FILTER -${test_FIRST})
+  endif()
+  gtest_discover_tests(${discovery} ${properties})
 endfunction()
 
 # Runs each test_*.py in or below the current folder as a unittest module, with $VPLC naming

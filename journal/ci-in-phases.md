@@ -18,6 +18,8 @@ Builds and lint come first. Then each suite runs the tests that only compute, an
 
 No limit of a test was changed, and no repeat was added. The list of models had left out `spec/receipts`, so the list is now a search of the folder.
 
+Later the upgrade's cases went under the same scheduler, where they had run one after another for 124 s. The simulator's longest tests start first, since with the sanitizers that phase took 285 s for 176 s of work on each CPU.
+
 ## Where the time goes
 
 A cold build takes 104 CPU-minutes, and most of that is the standard library's templates in each file. A precompiled header of the standard library saved about 1.1 s of 6 s a file, and with the JSON library in it nothing: gcc instantiates its templates again in every file. It was not kept.
