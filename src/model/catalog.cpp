@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "model/machines.hpp"
+#include "model/servo.hpp"
 
 namespace vplc::model {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "signals are copied as they lie");
 
 constexpr std::string_view kLoopback = "loopback";
+constexpr std::string_view kServo = "servo";
 
 template <typename Value>
 Value load(ByteView bytes, std::size_t offset) {
@@ -181,9 +183,9 @@ void check_wiring(std::string_view kind, const IoMap& io) {
     throw InputError(fmt::format("the loopback model echoes at most {} bytes, not {}",
                                  sizeof(State::detail), bytes));
   }
-  if (find_physics(kind) == nullptr) {
+  if (find_physics(kind) == nullptr && kind != kServo) {
     throw InputError(fmt::format(
-        "there is no model '{}': choose axis, conveyor, filler, tank or loopback", kind));
+        "there is no model '{}': choose axis, conveyor, filler, servo, tank or loopback", kind));
   }
   const auto too_small = [](const CouplerMap& coupler) {
     return echoed_bytes(coupler) < kMachineCouplerBytes;
@@ -192,10 +194,9 @@ void check_wiring(std::string_view kind, const IoMap& io) {
     throw InputError(fmt::format("the {} model needs couplers of at least {} bytes each way", kind,
                                  kMachineCouplerBytes));
   }
-  if (io.couplers.size() > kMostStationCouplers) {
-    throw InputError(
-        fmt::format("the {} model has at most {} couplers", kind, kMostStationCouplers));
-  }
+  const std::uint32_t most = kind == kServo ? kMostServos : kMostStationCouplers;
+  if (io.couplers.size() > most)
+    throw InputError(fmt::format("the {} model has at most {} couplers", kind, most));
 }
 
 std::unique_ptr<Model> make_model(std::string_view kind, std::uint64_t seed, const IoMap& io,
@@ -203,6 +204,7 @@ std::unique_ptr<Model> make_model(std::string_view kind, std::uint64_t seed, con
   check_wiring(kind, io);
   if (kind.empty()) return std::make_unique<Wires>();
   if (kind == kLoopback) return std::make_unique<Wires>(io);
+  if (kind == kServo) return make_servos(io, period);
   return std::make_unique<Station>(*find_physics(kind), seed, io, period);
 }
 

@@ -4,6 +4,7 @@
 // |------------|-------------------------------------------|--------------------------------------|
 // | ""         | None: inputs are zero                     |                                      |
 // | "loopback" | Each coupler's inputs echo its outputs    |                                      |
+// | "servo"    | A drive on each coupler: see servo.hpp    | A following error                    |
 // | "axis"     | A pusher that moves a bottle every stroke | It hits an end stop                  |
 // | "filler"   | A valve over a bottle on a scale          | Overfill, underfill, spill           |
 // | "conveyor" | A belt that feeds an accumulation table   | A jam, in which the eye misses units |

@@ -16,13 +16,14 @@ struct Calendar {
 };
 
 inline constexpr Region kCalendar{16, sizeof(Calendar)};
-/// This byte is 1 if the program asks for the time. No other needs to be given it.
+/// The lowest bit of this byte is 1 if the program asks for the time. No other needs to be given
+/// it.
 inline constexpr std::uint32_t kReadsCalendarAt = 8;
 /// The macro of runtime/prelude.h by which compiled code reads it.
 inline constexpr std::string_view kCalendarIntrinsic = "AT";
 
 inline bool reads_calendar(ByteView image) {
-  return image[kReadsCalendarAt] != 0;
+  return (image[kReadsCalendarAt] & 1U) != 0;
 }
 
 inline Calendar calendar_in(ByteView image) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "st/halt_mark.hpp"
 #include "st/input_differences.hpp"
 #include "st/links.hpp"
 #include "st/lost_scans.hpp"
@@ -261,6 +262,7 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
   CarryPlan plan = CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
                                       to.initial_image().size(), Carry::everything);
   plan.copy(kLostScans, kLostScans.offset);
+  plan.copy_bits(kHaltMarkAt, kHaltMarkAt, kHaltMark);
   const Region inputs{to.inputs().offset, std::min(from.inputs().size, to.inputs().size)};
   plan.copy({from.inputs().offset, inputs.size}, inputs.offset);
   // An input that has moved there must not show its old sensor.

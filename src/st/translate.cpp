@@ -11,6 +11,7 @@
 #include "st/image/late_sources.hpp"
 #include "st/image/loose_indexes.hpp"
 #include "st/library/blocks.hpp"
+#include "st/library/motion.hpp"
 #include "st/limits.hpp"
 #include "st/study.hpp"
 
@@ -35,10 +36,13 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
       diagnostics.attempt([&] { excluded.read(sources[file].text, file); });
   }
   Translation result{std::make_unique<Module>()};
+  std::string motion;
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
     if (file + 1 == sources.size()) {
+      motion = motion_library(user, options.dialect);
       sources[file].text =
-          standard_blocks(sources, needs.kinds, std::ranges::count(tools, Tool::openplc) > 0);
+          standard_blocks(sources, needs.kinds, std::ranges::count(tools, Tool::openplc) > 0) +
+          motion;
     }
     if (logix::is_export(sources[file].text)) {
       result.logix_names = logix::read_export(sources[file].text, options, diagnostics, user,
@@ -71,6 +75,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
                              result.meanings.describe());
   }
   drop_unused_utilities(library, user);
+  if (!motion.empty()) fit_motion_library(library, user, diagnostics);
   const CounterNeeds known = needs;
   try {
     Checker(*result.module, diagnostics, std::move(tools), &needs).check(user, library, options);

@@ -12,6 +12,7 @@
 #include "lab/verify/turns.hpp"
 #include "record/same_bytes.hpp"
 #include "replica/calls/force.hpp"
+#include "st/halt_mark.hpp"
 #include "st/input_differences.hpp"
 #include "st/presses.hpp"
 #include "st/types/type.hpp"
@@ -376,7 +377,7 @@ void Reference::run_scan(const Reported& reported) {
     empty_overridden_queues(program, case_.controller.io, case_.couplers(), scan, image_);
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
-  if (!scan.ran) st::interrupt_presses(image_);
+  if (!scan.ran) st::pass_over_scan(image_);
   if (fault) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
                 describe(scan.scan), program.describe(fault));

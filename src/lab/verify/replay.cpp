@@ -12,6 +12,7 @@
 #include "lab/verify/overrides.hpp"
 #include "record/events.hpp"
 #include "replica/calls/force.hpp"
+#include "st/halt_mark.hpp"
 #include "st/presses.hpp"
 #include "wire/patch.hpp"
 
@@ -115,7 +116,7 @@ bool run_scan(const st::Program& program, const record::Scanned& scan, Bytes& im
   wire::apply_patches(scan.linked, image, [](Region) {});
   replica::apply_forces(scan.forces, image, [](Region) {});
   if (scan.ran && program.scan(image.data(), scan.time, marks.data())) return false;
-  if (!scan.ran) st::interrupt_presses(image);
+  if (!scan.ran) st::pass_over_scan(image);
   replica::apply_forces(scan.forces, image, [](Region) {});
   return true;
 }

@@ -8,6 +8,7 @@
 #include "base/parallel.hpp"
 #include "os/memory.hpp"
 #include "plant/description/link_programs.hpp"
+#include "plant/description/safe_drives.hpp"
 #include "plant/description/tag_names.hpp"
 #include "plant/description/unwired.hpp"
 #include "plant/description/word_order.hpp"
@@ -55,7 +56,7 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
 /// Call it once the links have been checked.
 void require_whole_values(const Plant& plant, const Controller& controller,
                           const st::Program& program) {
-  for (const auto find : {find_wrong_word_order, find_partly_wired}) {
+  for (const auto find : {find_wrong_word_order, find_partly_wired, find_unsafe_drive}) {
     if (const std::string cause = find(controller, program); !cause.empty())
       refuse(plant, controller, cause);
   }

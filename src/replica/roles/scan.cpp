@@ -7,6 +7,7 @@
 #include "replica/io/overridden_inputs.hpp"
 #include "replica/roles/long_scan.hpp"
 #include "replica/roles/time_of_day.hpp"
+#include "st/halt_mark.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -187,7 +188,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     pass_time(copy, input, was_halted);
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
-  if (!input.ran && st::interrupt_presses(image.program())) image.mark({0, st::kLineBytes});
+  if (!input.ran && st::pass_over_scan(image.program())) image.mark({0, st::kLineBytes});
   if (st::Presses::any_in(image.program())) mark_ended_presses(image, input.ran);
   if (!clients.empty()) clients.follow_presses(image, input.ran);
   if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);

@@ -6,6 +6,7 @@
 #include "st/check/functions/functions.hpp"
 #include "st/check/operations.hpp"
 #include "st/front/text/unsupported.hpp"
+#include "st/library/motion.hpp"
 
 namespace vplc::st {
 namespace {
@@ -145,7 +146,8 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
     return call(plain, hint);
   }
   const Variable* variable = target.form == Form::name ? find_variable(target.text) : nullptr;
-  const bool in_library = scope_ != nullptr && scope_->standard;
+  const bool in_library =
+      scope_ != nullptr && (scope_->owner != nullptr ? scope_->origin : scope_)->standard;
   const Type* named = variable == nullptr || (in_library && variable->storage == Storage::global)
                           ? nullptr
                           : variable->type;
@@ -170,7 +172,7 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
   } else if (has_routine(origin(), target.text)) {
     method = make_routine(own_instance(target.position), *origin(), target);
   } else if (const auto entry = definitions_.find(upper(target.text));
-             entry != definitions_.end() && !in_library) {
+             entry != definitions_.end() && (!in_library || is_motion_name(entry->first))) {
     callee = entry->second.pou;
     if (callee != nullptr && callee->kind == PouKind::program) {
       instance = program_instance(entry->second, target.position);

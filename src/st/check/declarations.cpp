@@ -254,7 +254,9 @@ void Checker::declare_variable(syntax::Name name, const syntax::Declaration& dec
     Variable& variable = into.add({std::string(name.text), name.position, nullptr,
                                    declaration.section, storage_of(declaration, scope)});
     variable.constant = declaration.constant && declaration.section != Section::input;
-    if (declaration.open_area) unwired_.emplace(name.position, name.text);
+    // An axis needs only some of its addresses, which connect_axes sees to.
+    if (declaration.open_area && (scope == nullptr || !scope->standard))
+      unwired_.emplace(name.position, name.text);
     variable.retained = declaration.retained;
     variable.renewed = declaration.renewed;
     variable.is_wire = declaration.is_wire;

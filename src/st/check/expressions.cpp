@@ -6,6 +6,7 @@
 #include "st/check/codesys_rules.hpp"
 #include "st/check/functions/functions.hpp"
 #include "st/check/operations.hpp"
+#include "st/library/motion.hpp"
 
 namespace vplc::st {
 namespace {
@@ -392,6 +393,7 @@ Expression Checker::name(const syntax::Expression& source, const Type* hint) {
     return address_of(std::move(instance), any_pointer_type());
   }
   if (key == "SUPER") fail(source.position, "write SUPER^(), or SUPER^ and a member of the base");
+  refuse_motion_value({source.text, source.position});
   if (diagnostics_.has_refused()) throw CompileError{};
   refuse_shared_global({source.text, source.position});
   std::vector<std::string> names =

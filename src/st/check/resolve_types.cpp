@@ -3,7 +3,7 @@
 
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
-#include "st/front/text/unsupported.hpp"
+#include "st/library/motion.hpp"
 #include "st/limits.hpp"
 
 namespace vplc::st {
@@ -94,8 +94,7 @@ const Type& Checker::find_type(syntax::Name name) {
     if (key == "__PRESET") return counter_word(Negative::wraps);
     if (key == "__COUNT") return counter_word(Negative::is_zero);
     if (key == "T_MAXSTRING") return string_type(1, UINT8_MAX);
-    if (key.starts_with("MC_") || key.starts_with("AXIS_REF"))
-      fail_unsupported(name.position, "MC_");
+    if (is_motion_name(key)) refuse_motion_type(name, dialect_.rules);
     std::vector<std::string> names = elementary_names();
     for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);
     fail_unknown("type", name.text, name.position, names);

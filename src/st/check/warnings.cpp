@@ -53,7 +53,7 @@ void Checker::warn_of_instances() {
     if (!called_.contains(instance)) {
       diagnostics_.warn(position, fmt::format("'{}' is never called, so its outputs never change",
                                               instance->name));
-    } else if (instance->storage == Storage::local) {
+    } else if (instance->storage == Storage::local && !instance->type->name.starts_with("MC__")) {
       diagnostics_.warn(
           instance->position,
           fmt::format("'{}' starts afresh in every call; to keep its state, declare it "

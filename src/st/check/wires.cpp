@@ -4,8 +4,10 @@
 // cannot be, so an input is copied to it before each scan, and an output from it afterwards.
 #include <algorithm>
 
+#include "st/check/axes.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
+#include "st/drives.hpp"
 
 namespace vplc::st {
 namespace {
@@ -25,13 +27,6 @@ std::string text_of(const syntax::Expression& path) {
     text += fmt::format("[{}{}]", index.text, index.operands.empty() ? "" : index.operands[0].text);
   }
   return text;
-}
-
-/// Of a place whose indexes are constant.
-std::string name_of(const Expression& place) {
-  if (place.op == Op::variable) return place.variable->name;
-  if (place.op == Op::member) return name_of(place.operands[0]) + "." + place.variable->name;
-  return fmt::format("{}[{}]", name_of(place.operands[0]), place.operands[1].value.integer);
 }
 
 std::string no_address(std::string_view name) {
@@ -83,7 +78,8 @@ void Checker::check_persistent_path(const syntax::Wire& line) {
   if (never_runs) return;
   const Expression place = wired_place(line.path);
   if (!is_retained(place))
-    fail(first->position, "'{}' is not retained; declare it in a VAR PERSISTENT", name_of(place));
+    fail(first->position, "'{}' is not retained; declare it in a VAR PERSISTENT",
+         name_of_place(place));
   const std::optional<syntax::Expression>& value = line.declaration.initial;
   if (value && (place.variable == nullptr ||
                 make_initial(*place.type, *value) != initial_bytes(*place.variable))) {
@@ -160,7 +156,7 @@ Expression Checker::wired_place(const syntax::Expression& path) {
 void Checker::warn_of_unwired_instances() {
   std::map<Position, std::set<std::string>> wired;
   for (const auto& [place, located] : module_.wires)
-    wired[place.variable->position].insert(name_of(place));
+    wired[place.variable->position].insert(name_of_place(place));
   const auto visit = [&](const auto& again, const Variable& variable, const Type& type,
                          const std::string& name) -> void {
     const auto names = wired.find(variable.position);
@@ -173,7 +169,7 @@ void Checker::warn_of_unwired_instances() {
     }
     const Type* innermost = &type;
     while (innermost->is(Kind::array)) innermost = innermost->element;
-    if (innermost->fields == nullptr) return;
+    if (innermost->fields == nullptr || is_axis(*innermost)) return;
     for (Integer index = type.low; type.is(Kind::array) && index <= type.high; ++index)
       again(again, variable, *type.element, fmt::format("{}[{}]", name, index));
     if (type.is(Kind::array)) return;
@@ -224,6 +220,7 @@ void Checker::connect_wires() {
         outputs.emplace_back(std::move(place), &located);
     });
   }
+  connect_axes(module_, diagnostics_);
   // The widest comes first, so that it does not cover a member that lies within it.
   std::ranges::stable_sort(outputs, std::greater{}, [](const auto& output) {
     return output.second->location.bit ? 0 : output.second->type->size;

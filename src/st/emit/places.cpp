@@ -1,6 +1,7 @@
 // Finding, reading, writing and marking things in memory.
 #include "base/error.hpp"
 #include "st/emit/emitter.hpp"
+#include "st/halt_mark.hpp"
 
 namespace vplc::st {
 namespace {
@@ -91,7 +92,7 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
     result.aligned = pou_->kind == PouKind::program;
     return result;
   }
-  VPLC_INVARIANT(offset >= kLineBytes || offset == kLostPulseAt);
+  VPLC_INVARIANT(offset >= kLineBytes || offset == kLostPulseAt || offset == kHaltMarkAt);
   result.lvalue = fmt::format("AT({}, {})", types_.stored(type), offset);
   result.aligned = offset % type.alignment == 0;
   if (plan_.over_members.contains(&variable)) result.reach = Reach::address;

@@ -20,9 +20,6 @@ const Feature* find_feature(std::string_view word) {
       {{"LIBRARY."},
        "vendors' libraries are not supported; add the source of this type to the program's files, "
        "and leave out the library's name"},
-      {{"MC_"},
-       "motion libraries (AXIS_REF, MC_Power and the like) are not supported; command the drive "
-       "through its control and status words"},
       {{"(BODY)"},
        "text outside a unit is not supported; put a line such as PROGRAM Main and the declarations "
        "before it, as the editor's upper pane shows them"},

@@ -1,0 +1,72 @@
+# Motion
+
+**The problem.** Five of 28 public projects use motion, among them the only production filler, whose commonest motion instruction is the position cam. vplc could not move an axis.
+
+## Where the core lives
+
+| Option | For | Against |
+|---|---|---|
+| C++ in the host, behind a service call | Easy to write | Its state needs its own replication, replay and carrying through a deploy. A change to it changes stored programs' results |
+| C in a runtime header | State is in the image | The checker cannot see its members, so no tag, capture or online change can |
+| **Structured Text in the library** | An axis is an ordinary instance. Results are the same bits everywhere, as for any program | A program with axes takes about 2 CPU-seconds longer to compile |
+
+Only the third was built. The protocol has no case for motion. The compiler adds three calls for each axis (`check/axes.cpp`).
+
+The library is added only if a program names an `MC_` type that it does not declare. Every such program was refused before, so no program that compiled has changed. A search of the text, as for the clocks, would have changed programs with a comment about `MC_Power`.
+
+## Who advances an axis
+
+CODESYS computes a slave in the call of its block, so the order of calls matters, and a block that is not called is an error. TwinCAT's programs often call a block only in one step of a sequence. So blocks only give orders here, and a slave keeps a reference to its master.
+
+The first design advanced axes after the tasks. A command in a scan after missed periods would then have begun with a step of all those periods. Before the tasks, each profile begins at the time of its scan.
+
+## No drift
+
+A position is never the last one plus a step. It is a function of the time since the command, or of the master's whole turns and phase. Large parts, which are whole seconds, turns and cycles, are reduced apart from the small ones.
+After a simulated year at 1,001 degrees a second, the master is within 1e-9 degrees and a slave at 5 to 7 within 4e-6. That is one rounding of a large quotient, and does not grow from scan to scan.
+
+`MC_SetPosition` changes only a shift between those coordinates and the program's. That deleted the cases for slaves, the drive's offset and running moves.
+
+## Profiles
+
+The usual way is a table of cases with a closed form for each. A first idea for fewer cases was to search for the peak velocity of two ramps. That is not the quickest if an axis is braking and its target moves a little further, since it must then bring its acceleration to 0.
+What was built heads for the top velocity, and searches by 56 halvings for the moment at which to brake. The place of rest is continuous in that moment, so there is always an answer, and there is one case.
+
+Gears and cams use the same planner, on top of the coupling, to take up a difference at their start.
+
+It was compared with Ruckig 0.19.6 (commit 4b30fdc), built from source outside this repository, on 20,000 random cases of each kind. Limits ranged over three to four decades.
+
+| Start | Longer than Ruckig's | Shorter | Worst relative difference in time | In position, at three points |
+|---|---|---|---|---|
+| At rest | 0 | 0 | 8e-14 | 4e-15 |
+| At rest, with another deceleration | 0 | 0 | 7e-14 | 4e-15 |
+| Moving | 0 | 0 | 2e-14 | 1e-12 |
+| Moving, with no jerk limit | 0 | 0 | 7e-15 | 5e-14 |
+| Moving, to a velocity | 0 | 0 | 4e-16 | 2e-13 |
+| Up to three times the velocity limit | 0 | 1,791 | 1e-6 in the rest | 4e-6 in the rest |
+
+Ruckig gave no answer in three cases, which are left out. In the last row it first brakes into its limits as a separate step. A reversal with two different ramps was not compared, since Ruckig's two limits go by direction and PLCopen's by energy.
+
+## Stops
+
+A program's time stands still while it is stopped or waits, so a virtual master would have gone on afterwards, and its cam switches with it.
+
+| Option | Result |
+|---|---|
+| Compare the time of day with the program's | A standby's clock or NTP would stop a line |
+| Clear a flag at `vplc start`, as for Logix's prescan | Misses waits for inputs |
+| **A scan that does not run sets a bit in the image's first line** | One place, beside the same rule for presses |
+
+A wrong guess: byte 52 of that line looked free, but holds the lost pulse. The line is full, so the two bits share the calendar's flag.
+
+A field has no program, so it cannot know where a control word lies. Hence the description states the safe value, and a wrong one is refused. Zeros would be "disable voltage", on which a motor coasts.
+
+## Measured
+
+On two CPUs of a 32-core machine that had a load of 60 to 80 from other work:
+
+| What | Result |
+|---|---|
+| 32 drives on cams of 64 points, with five blocks each (`bench/st/cams.st`) | 4.88, 4.82 and 4.84 µs a scan |
+| The rotary filler in the simulator, 20 kills | Held. 50,000 outputs equal to the reference, a longest gap of 1.06 periods, and no following error |
+| The same in a drill of 30 s, first run | Late. No wrong output and no following error, but stalls of up to 14 ms tripped the drives from 19.5 s on |

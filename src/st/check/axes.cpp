@@ -1,0 +1,158 @@
+#include "st/check/axes.hpp"
+
+#include <algorithm>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+#include "st/drives.hpp"
+#include "st/halt_mark.hpp"
+#include "st/library/motion.hpp"
+
+namespace vplc::st {
+namespace {
+
+/// As MC__Wiring in library/motion/types.st.
+enum class Wiring : std::uint8_t { none, encoder, cyclic_position, cyclic_velocity };
+
+void collect(const Expression& place, std::vector<Expression>& axes) {
+  const Type& type = *place.type;
+  if (!holds_axes(type)) return;
+  // So nobody is warned that it is never called.
+  if (place.variable != nullptr) place.variable->address_taken = true;
+  if (is_axis(type)) return axes.push_back(place);
+  if (type.is(Kind::array)) {
+    for (Integer index = type.low; index <= type.high; ++index) {
+      Expression number = make_constant(elementary("DINT"), {index}, place.position);
+      collect(
+          make_node(Op::index, *type.element, place.position, list_of(place, std::move(number))),
+          axes);
+    }
+    return;
+  }
+  for (const Variable& field : *type.fields) {
+    if (field.storage == Storage::member && field.type != nullptr)
+      collect(make_member(place, field), axes);
+  }
+}
+
+Position declaration_of(const Expression& place) {
+  return place.variable != nullptr ? place.variable->position : declaration_of(place.operands[0]);
+}
+
+/// `wired` has the names of those members of its drive that have addresses.
+Wiring wiring_of(const Expression& axis, const std::set<std::string>& wired,
+                 Diagnostics& diagnostics) {
+  const std::string name = name_of_place(axis);
+  const Position position = declaration_of(axis);
+  bool is_virtual = false;
+  for (const Type* type = axis.type; type != nullptr; type = type->base)
+    is_virtual |= upper(type->name).starts_with(kVirtualAxisType);
+  if (wired.empty() && !is_virtual) {
+    diagnostics.note_unwired(name);
+    diagnostics.warn(position, fmt::format("'{}' has no drive, so it is only simulated; give its "
+                                           "Drive addresses in a VAR_CONFIG, or declare it as {}",
+                                           name, kVirtualAxisType));
+  }
+  if (wired.empty()) return Wiring::none;
+  if (is_virtual) fail(position, "'{}' is virtual, so it takes no addresses", name);
+  const auto require = [&](const char* member, std::initializer_list<const char*> beside) {
+    for (const char* other : beside) {
+      if (wired.contains(other) && !wired.contains(member))
+        fail(position, "{0}.Drive.{1} has an address, so {0}.Drive.{2} needs one", name, other,
+             member);
+    }
+  };
+  if (!wired.contains("Position")) fail(position, "{}.Drive.Position needs an address", name);
+  require("ControlWord", {"StatusWord", "TargetPosition", "TargetVelocity", "Mode"});
+  require("StatusWord", {"ControlWord"});
+  require("Mode", {"ModeDisplay"});
+  require("ModeDisplay", {"Mode"});
+  require("ProbeFunction", {"ProbeStatus", "ProbeRising", "ProbeFalling"});
+  require("ProbeStatus", {"ProbeFunction"});
+  if (!wired.contains("ControlWord")) return Wiring::encoder;
+  if (wired.contains("TargetPosition") == wired.contains("TargetVelocity"))
+    fail(position, "give an address to either {0}.Drive.TargetPosition or {0}.Drive.TargetVelocity",
+         name);
+  return wired.contains("TargetPosition") ? Wiring::cyclic_position : Wiring::cyclic_velocity;
+}
+
+/// The values are for the method's first variables.
+Statement call(Module& module, const Expression& axis, std::string_view name,
+               std::vector<Expression> values = {}) {
+  const Pou& method = *std::ranges::find_if(
+      module.pous, [&](const Pou& pou) { return pou.owner == axis.type->pou && pou.name == name; });
+  std::vector<Expression> operands = list_of(axis);
+  for (Expression& value : values) {
+    const Variable& input = method.variables[operands.size() - 1];
+    if (value.is_constant()) value.type = input.type;
+    operands.push_back(
+        make_node(Op::argument, *input.type, axis.position, list_of(std::move(value))));
+    operands.back().variable = &input;
+  }
+  Expression result = make_node(Op::call, nothing_type(), axis.position, std::move(operands));
+  result.callee = &method;
+  result.has_call = true;
+  module.scan.calls.try_emplace(label_of(method), &method, axis.position);
+  return make_call(std::move(result));
+}
+
+}  // namespace
+
+std::string name_of_place(const Expression& place) {
+  if (place.op == Op::variable) return place.variable->name;
+  const std::string whole = name_of_place(place.operands[0]);
+  if (place.op == Op::member) return whole + "." + place.variable->name;
+  return fmt::format("{}[{}]", whole, place.operands[1].value.integer);
+}
+
+void connect_axes(Module& module, Diagnostics& diagnostics) {
+  const auto is_of_axes = [](const Pou& pou) { return pou.standard && pou.name == kAxisType; };
+  if (std::ranges::none_of(module.pous, is_of_axes)) return;
+  diagnostics.throw_if_any();
+  for (const Pou& pou : module.pous) {
+    if (pou.base != nullptr && is_of_axes(*pou.base))
+      fail(pou.position, "a block that extends an axis is not supported; give it one as a member");
+  }
+  std::vector<Expression> axes;
+  for (const Variables* variables : {&module.globals, &module.instances}) {
+    for (const Variable& variable : *variables) {
+      if (variable.type != nullptr) collect(make_variable(variable, variable.position), axes);
+    }
+  }
+  if (axes.empty()) return;
+  std::map<std::string, std::set<std::string>> wired;
+  for (const auto& [place, located] : module.wires) {
+    if (place.op == Op::member && place.operands[0].op == Op::member)
+      wired[name_of_place(place.operands[0].operands[0])].insert(place.variable->name);
+  }
+
+  const Position position = module.scan.position;
+  const Type& byte = elementary("BYTE");
+  const Variable& mark = module.aliases.emplace_back(
+      Variable{"", position, &byte, Section::global, Storage::global, kHaltMarkAt});
+  const auto with = [&](Expression left, std::string_view sign, std::uint8_t bits) {
+    return apply_binary(sign, position, std::move(left), make_constant(byte, {bits}, position),
+                        nullptr);
+  };
+  const Expression bits = make_variable(mark, position);
+  const Expression was_halted = with(with(bits, "AND", kAxesHalted), "<>", 0);
+  Block before;
+  for (const Expression& axis : axes) {
+    diagnostics.attempt([&] {
+      const Wiring wiring = wiring_of(axis, wired[name_of_place(axis)], diagnostics);
+      before.push_back(
+          call(module, axis, "Sense",
+               list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position), was_halted)));
+    });
+  }
+  before.push_back(assign(
+      mark, convert(with(with(bits, "AND", UINT8_MAX ^ kAxesHalted), "OR", kAxesRan), byte)));
+  Block& body = module.scan.body;
+  for (const Expression& axis : axes) {
+    before.push_back(call(module, axis, "Advance"));
+    body.push_back(call(module, axis, "Conclude"));
+  }
+  body.insert(body.begin(), before.begin(), before.end());
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,14 @@
+// Each instance of AXIS_REF is an axis, which every scan advances whether or not code names it.
+#pragma once
+
+#include "st/check/module.hpp"
+
+namespace vplc::st {
+
+/// Of a place whose indexes are constant.
+std::string name_of_place(const Expression& place);
+
+/// Puts the axes' own calls around the tasks. Call it once `module.wires` is known.
+void connect_axes(Module& module, Diagnostics& diagnostics);
+
+}  // namespace vplc::st

@@ -1,0 +1,35 @@
+// The motion library, which is the Structured Text in the folder `motion`.
+//
+// A line `{define NAME} text` there makes each later `{NAME}` stand for that text.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "st/dialect.hpp"
+#include "st/syntax/tree.hpp"
+
+namespace vplc::st {
+
+/// The block that every axis is an instance of, and the alias that says that it has no drive.
+inline constexpr std::string_view kAxisType = "AXIS_REF";
+inline constexpr std::string_view kVirtualAxisType = "AXIS_REF_VIRTUAL";
+
+/// Whether a name in capitals looks like one of a motion library.
+bool is_motion_name(std::string_view key);
+
+/// Empty unless the program names such a type without declaring it. So no program that compiles
+/// without this library is changed by it.
+std::string motion_library(const syntax::Tree& user, const Dialect& dialect);
+
+/// Leaves out the blocks that the program does not name. Reports each of its own declarations that
+/// would hide a part of the rest.
+void fit_motion_library(syntax::Tree& library, const syntax::Tree& user, Diagnostics& diagnostics);
+
+/// Throws CompileError for a type that `is_motion_name`, and that nothing declares.
+[[noreturn]] void refuse_motion_type(syntax::Name name, Level rules);
+
+/// Throws CompileError if the name is a buffer mode or the like that the library lacks.
+void refuse_motion_value(syntax::Name name);
+
+}  // namespace vplc::st

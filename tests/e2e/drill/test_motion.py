@@ -1,0 +1,45 @@
+"""Axes in a whole plant."""
+
+import json
+import pathlib
+import shutil
+
+from plant_case import PlantCase
+
+EXAMPLE = pathlib.Path(__file__).parents[3] / "examples" / "rotary"
+SHAFT = """PROGRAM Line
+VAR
+  Shaft : AXIS_REF_VIRTUAL := (Acceleration := 1.0E6, Deceleration := 1.0E6);
+  Power : MC_Power;
+  Turn : MC_MoveVelocity;
+END_VAR
+Power(Axis := Shaft, Enable := TRUE);
+Turn(Axis := Shaft, Execute := Power.Status, Velocity := 10.0);
+END_PROGRAM
+"""
+
+
+class ShaftTest(PlantCase):
+    def write_plant(self):
+        self.write_small_plant(SHAFT, 'period = "100ms"\n')
+
+    def shaft(self, member):
+        return self.run_vplc("read", self.plant, "line", "Shaft." + member).stdout.strip()
+
+    def test_a_stop_ends_its_motion(self):
+        self.up()
+        self.wait_for(lambda: self.shaft("SetVelocity") == "10.0", "the shaft turns")
+        self.run_vplc("stop", self.plant, "line")
+        position = self.shaft("SetPosition")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.shaft("ErrorID") == "mcErrorHalted", "the error")
+        self.assertEqual(self.shaft("SetPosition"), position)
+
+    def test_the_rotary_filler_rides_through_kills_on_simulated_time(self):
+        plant = shutil.copytree(EXAMPLE, self.folder / "rotary") / "plant.toml"
+        options = ["--duration", "20s", "--kills", "20", "--json"]
+        report = json.loads(self.run_vplc("simulate", "--plant", plant, *options).stdout)
+        self.assertEqual(report["verdict"], "held")
+        self.assertEqual(report["standby_took_over"], 20)
+        self.assertEqual((report["model_damage"], report["safe_trips"]), (0, 0))
+        self.assertGreaterEqual(report["outputs_checked"], 49_000)

@@ -1,0 +1,128 @@
+// What the compiler and the plant make of axes.
+#include "base/file.hpp"
+#include "listing/listing.hpp"
+#include "motion/rig.hpp"
+#include "plant/description/safe_drives.hpp"
+#include "st/translate.hpp"
+
+namespace vplc::motion {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string program_of(const std::string& variables, const std::string& body = "") {
+  return "PROGRAM Main VAR " + variables + " END_VAR " + body + " END_PROGRAM\n";
+}
+
+TEST(Library, IsLeftOutOfAProgramThatHasItsOwnBlocksOfThoseNames) {
+  const std::string text =
+      "TYPE AXIS_REF : STRUCT n : INT; END_STRUCT END_TYPE\n"
+      "FUNCTION_BLOCK MC_Power VAR_IN_OUT Axis : AXIS_REF; END_VAR Axis.n := 1; "
+      "END_FUNCTION_BLOCK\n" +
+      program_of("a : AXIS_REF; p : MC_Power; (* MC_Stop *)", "p(Axis := a);");
+  const auto code_under = [&](Level rules) {
+    const st::CProgram code =
+        st::translate({{"main.st", text}}, {.dialect = {.rules = rules}}).emitted.code;
+    return std::pair(code.header, code.units);
+  };
+  EXPECT_EQ(code_under(Level::k0_8), code_under(Level::k0_7));
+  EXPECT_THAT(
+      errors_of(text + "FUNCTION_BLOCK B VAR s : MC_Stop; END_VAR END_FUNCTION_BLOCK"),
+      HasSubstr("1:6: error: the motion library, which this program uses, declares AXIS_REF"));
+}
+
+TEST(Library, NamesWhatItLacks) {
+  const std::string move = "a : AXIS_REF; m : MC_MoveAbsolute;";
+  EXPECT_THAT(errors_of(program_of("m : MC_MoveSuperimposed;")),
+              HasSubstr("MC_MoveSuperimposed is not supported"));
+  EXPECT_THAT(errors_of(program_of(move, "m(Axis := a, BufferMode := mcBlendingLow);")),
+              HasSubstr("the buffer mode mcBlendingLow is not supported"));
+  EXPECT_THAT(errors_of(program_of(move, "m(Axis := a, ContinuousUpdate := TRUE);")),
+              HasSubstr("MC_MoveAbsolute has no parameter 'ContinuousUpdate'"));
+  EXPECT_THAT(errors_of(program_of(move), {.dialect = {.rules = Level::k0_7}}),
+              HasSubstr("vplc upgrade --commit"));
+}
+
+TEST(Library, IsNotMisledByAProgramsOwnNames) {
+  EXPECT_EQ(errors_of("VAR_GLOBAL Axis, Now, Master, Pass, Open, Limits : BOOL; END_VAR\n"
+                      "FUNCTION SQRT : BOOL END_FUNCTION FUNCTION Ramp : BOOL END_FUNCTION\n" +
+                      program_of("a : AXIS_REF; p : MC_Power;", "p(Axis := a);")),
+            "");
+}
+
+TEST(Wiring, MustBeWholeOrBeSaidToBeAbsent) {
+  const auto wired = [](const std::string& type, const std::string& lines) {
+    return program_of("a : ARRAY[1..2] OF " + type + ";") +
+           "VAR_CONFIG Main.a[2].Drive.Position AT %ID0 : DINT; " + lines + " END_VAR";
+  };
+  const st::Translation encoder = st::translate({{"main.st", wired("AXIS_REF", "")}}, {});
+  EXPECT_THAT(encoder.unwired_inputs, testing::ElementsAre("Main.a[1]"));
+  EXPECT_THAT(encoder.warnings, testing::ElementsAre(HasSubstr("'Main.a[1]' has no drive")));
+  EXPECT_THAT(errors_of(wired("AXIS_REF_VIRTUAL", "")), HasSubstr("is virtual"));
+  EXPECT_THAT(errors_of(wired("AXIS_REF", "Main.a[2].Drive.TargetPosition AT %QD0 : DINT;")),
+              HasSubstr("Main.a[2].Drive.ControlWord needs one"));
+}
+
+TEST(Wiring, NeedsAQuickStopAndAWayToTellSilence) {
+  const auto program = compile_files({"tests/motion/rig.st"});
+  plant::Controller controller;
+  CouplerMap& coupler = controller.io.couplers.emplace_back(CouplerMap{
+      .name = "drives", .inputs = {0, 24}, .outputs = {0, 24}, .safe_outputs = Bytes(24)});
+  EXPECT_THAT(
+      plant::find_unsafe_drive(controller, *program),
+      HasSubstr("D would not make a quick stop. Give drives a safe control word of 2, as in "
+                "safe = [2]"));
+  coupler.safe_outputs[0] = 2;
+  EXPECT_THAT(plant::find_unsafe_drive(controller, *program), HasSubstr("drive of W"));
+  coupler.safe_outputs[16] = 0x0B;
+  EXPECT_THAT(plant::find_unsafe_drive(controller, *program), IsEmpty());
+  coupler.status_offset = 30;
+  EXPECT_THAT(plant::find_unsafe_drive(controller, *program),
+              HasSubstr("Give D.Drive.IoStatus the address %IB30"));
+  coupler.substitute = Bytes(24);
+  EXPECT_THAT(plant::find_unsafe_drive(controller, *program), IsEmpty());
+}
+
+TEST(Change, OfTheProgramKeepsEveryAxisOnItsPathButARestartDoesNot) {
+  const auto before = compile_files({"examples/rotary/filler.st", "examples/rotary/drives.st"});
+  std::string text;
+  for (const char* file : {"filler.st", "drives.st"})
+    text += read_file(std::filesystem::path(VPLC_SOURCES) / "examples/rotary" / file, 1U << 20U);
+  // All its variables move, and all are retained.
+  text.replace(text.find("VAR\n    Now"), 3, "VAR RETAIN Added : ARRAY[1..99] OF INT;");
+  const auto after = compile_text(text);
+  Rig steady(before, {8, 8, 8, 8, 8});
+  Rig changed(before, {8, 8, 8, 8, 8});
+  steady.scan(600);
+  changed.scan(300);
+  changed.change_to(after);
+  changed.scan(300);
+  const std::string tags = "Now Carousel.SetPosition CapFeeder.SetPosition CapFeeder.Homed";
+  EXPECT_EQ(changed.get("", tags), steady.get("", tags));
+  EXPECT_NE(changed["Carousel.SetVelocity"], 0);
+
+  // A deploy does not hide a stop.
+  steady.halt(100);
+  steady.change_to(after);
+  steady.scan();
+  EXPECT_EQ(steady.get("", "Shaft.ErrorID"), "mcErrorHalted");
+
+  changed.trip(100);
+  changed.change_to(after, true);
+  changed.scan(100);
+  EXPECT_EQ(changed.get("", "Shaft.SetVelocity Carousel.State Carousel.Homed Turn.Busy"),
+            "0.0 mcStandstill 0 0");
+}
+
+TEST(Listing, ShowsAProgramWithAxes) {
+  const auto program = compile_files({"examples/rotary/filler.st", "examples/rotary/drives.st"});
+  const listing::Listing listing(program);
+  EXPECT_TRUE(listing.trace.is_whole);
+  for (const auto& [name, unit] : listing.units)
+    EXPECT_FALSE(
+        page_of(listing, {name}, {.after = program->initial_image(), .ran = false}).empty());
+}
+
+}  // namespace
+}  // namespace vplc::motion
