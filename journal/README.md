@@ -16,7 +16,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A vendor's meaning comes from a recording or a manual, and never from a guess | [Recorded results](recorded-results.md), [vendors' files](vendor-files.md) |
 | | A program changes between two scans, and each value is carried, read afresh or asked about | [Online change](online-change.md), [values after a change](values-after-a-change.md) |
 | | An axis is a variable, and its position is a function of the time | [Motion](motion.md) |
-| Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md) |
+| Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md), [a missing server](one-missing-server.md) |
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
 | Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [what has no fix](devices-without-a-fix.md) |

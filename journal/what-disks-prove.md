@@ -79,15 +79,4 @@ A random leap would be lower half of the time. A coupler that stays on is asked,
 
 **Rival forced resumes.** [Two orders of rollbacks](bugs/rival-forced-resumes.md#what-no-rule-can-do) leave the same disks and need opposite choices. So a plain resume is refused and names both sides, and a forced one begins stopped.
 
-## One missing server
-
-This was weighed, and not built. Take three seats, and let any two start by themselves from a clean end R.
-In one history c stays off after R. In the other, b and c start without a, confirm a write, and stop. Then b's disk goes back to R, and c stays off. Seats a and b are the same in both, and the second has only one bad disk.
-`start-no-doubt` in `spec/starts` is this history. Any two sets that may start must share two seats, so of three seats at most one fixed pair could. To come back stopped saves the stop, but not the write.
-So three seats need a record outside their disks, or a weaker promise.
-
-Couplers that stayed on could be that record, which would serve a shutdown of the servers but no power cut. Every start would have to be on all three disks, or fence every segment, and so needs a level.
-A hold is the obstacle. Two seats confirm one while the couplers are out of reach, and it leaves no trace at them.
-
-With five or six seats, a write already needs the word of half of them. If that word were the stored receipt, every confirmed write would be known to three disks, and a plain resume could do without one silent seat beside one old disk.
-It would still have to fence every segment, as a forced one does. But the silent host may have outlived the others and taken a stop, and its mark is on the disk that is missing. So that resume must begin stopped, unless an unconfirmed stop may be lost.
+A start beside a silent host has [an entry of its own](one-missing-server.md).

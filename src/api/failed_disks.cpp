@@ -14,12 +14,13 @@ namespace vplc::api {
 std::string describe_failed_disks(const plant::Plant& plant, const client::Credentials& credentials,
                                   const plant::Controller& controller, Duration age,
                                   std::uint64_t blank) {
+  constexpr std::string_view kNotAsked = "could not be asked about its disk";
   const client::Call call{.verb = client::Verb::report};
   client::Transport transport(plant, credentials);
   std::map<std::uint32_t, std::string_view> troubles;
   for (const std::uint32_t host : controller.seats) {
     transport.send(host, call);
-    troubles[host] = "could not be asked about its disk";
+    troubles[host] = kNotAsked;
   }
   const Instant deadline = Instant::clock::now() + 2 * client::kStatusTimeout;
   while (!transport.idle()) {
@@ -45,8 +46,12 @@ std::string describe_failed_disks(const plant::Plant& plant, const client::Crede
   }
   std::string text;
   for (const auto& [host, trouble] : troubles) {
-    text += fmt::format(" {} {}: a confirmed write that only it had is lost.",
-                        plant.hosts[host].name, trouble);
+    const bool is_spared =
+        trouble == kNotAsked && troubles.size() == 1 && controller.seats.size() > 2;
+    text += fmt::format(
+        " {} {}: {}.", plant.hosts[host].name, trouble,
+        is_spared ? "the others have every confirmed write, unless one of their disks was put back"
+                  : "a confirmed write that only it had is lost");
   }
   // No disk can tell that it has been put back, or that its partner went on alone.
   if (controller.seats.size() == 2) {

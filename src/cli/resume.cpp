@@ -177,7 +177,7 @@ int resume_lost() {
     std::vector<std::uint32_t> starting;
     for (const std::uint32_t controller : undecided) {
       const client::State state = status.controllers[controller].state;
-      const bool is_held_up = state == client::State::starting && how.force &&
+      const bool is_held_up = state == client::State::starting &&
                               awaits_hosts(status, session.plant.controllers[controller]);
       if (state == client::State::lost || is_held_up) {
         lost.push_back(controller);

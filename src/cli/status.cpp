@@ -85,11 +85,13 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     if (controller.restarts_unasked && now.state == client::State::lost) {
       notes.emplace_back("it may restart by itself");
     } else if (controller.restarts_unasked && !now.awaited.empty()) {
-      notes.push_back("it restarts by itself once it hears " + host_names(now.awaited, " and "));
+      notes.push_back("it restarts by itself once it hears " + host_names(now.awaited, " and ") +
+                      ", or sooner");
     } else if (!now.awaited.empty()) {
-      notes.push_back(fmt::format(
-          "if {} stopped it cleanly, it starts when that host is back, and otherwise it is lost",
-          host_names(now.awaited, " or ")));
+      notes.push_back(
+          fmt::format("if {} stopped it cleanly, it starts when that host is back or sooner, and "
+                      "otherwise it is lost",
+                      host_names(now.awaited, " or ")));
     }
     if (now.lacks_second_standby()) notes.emplace_back("one standby of two");
     if (now.lacks_witness) notes.emplace_back("with no third host, it stops if its primary fails");

@@ -65,8 +65,8 @@ using SeatsByController = std::map<std::uint32_t, std::uint64_t>;
 std::optional<std::string> alarm_of(std::string_view text, const plant::Plant& plant,
                                     const SeatsByController& seats);
 inline constexpr std::string_view kCannotStart =
-    "{} cannot start without {}, whose disk may have a later state. Bring each back, or give "
-    "that up with `vplc resume --force`";
+    "{} cannot start without {}, whose disk may have a later state. Bring each back, or go on "
+    "with `vplc resume`";
 
 struct HostReport {
   std::int32_t pid = 0;

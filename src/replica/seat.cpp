@@ -1,6 +1,7 @@
 #include "replica/seat.hpp"
 
 #include "replica/calls/anchor.hpp"
+#include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 
 namespace vplc::replica {
@@ -254,6 +255,8 @@ void Seat::on(const wire::Dismiss& dismiss, Instant arrived) {
     // A primary with a shorter lead believes that they have gone.
     if (auto* follower = std::get_if<Follower>(&role_)) follower->hurry(arrived);
     copy_->learn_of(dismiss.epoch);
+    if (copy_->has_base() && is_stopping(context_.services.presence))
+      note_departure(context_, storage_, copy_->held.cycle);
     copy_->renounce();
     storage_.end_idleness();
     resignation_.note_new_life(copy_->life);

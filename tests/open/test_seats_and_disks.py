@@ -1,7 +1,6 @@
 """Open bugs of starts, stops and disks."""
 
 import shutil
-import time
 
 from known_bug import known_bug
 from reshape.test_moves import MovesCase
@@ -56,9 +55,11 @@ class ThreeHostsTest(DisksCase):
 
     def test_two_hosts_start_after_a_clean_stop(self):
         self.stop_hosts()
+        self.interrupt(self.field)
+        self.field = self.start("field", self.plant, "field")
         for host in "ab":
             self.start_host(host)
-        time.sleep(3)
+        self.wait_for(lambda: "cannot start without c" in str(self.status()), "the alarm")
         primary = self.status()["controllers"]["steady"]["primary"]
         with known_bug("clean-start-needs-every-host", "unexpectedly None"):
             self.assertIsNotNone(primary)

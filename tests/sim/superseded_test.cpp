@@ -120,10 +120,10 @@ TEST(Resume, ItNamesEverySeatThatMayHaveAConfirmedWrite) {
       [&](Outcome /*outcome*/, const replica::Request& request) { silent = request.silent_seats; }};
   EXPECT_EQ(plant.world.call(2, restart), Outcome::state_on_silent_host);
   EXPECT_EQ(silent, bit(0) | bit(1));
-  plant.host(0).start();
   EXPECT_FALSE(plant.world.resume(0));
-  plant.host(1).start();
+  plant.host(0).start();
   ASSERT_TRUE(plant.world.resume(0));
+  plant.host(1).start();
   EXPECT_TRUE(plant.becomes_healthy());
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 2222U);
 }

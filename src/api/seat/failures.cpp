@@ -162,15 +162,16 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
     case Outcome::silent_couplers:
       return failure(
           client::Result::refused,
-          fmt::format("may still be running on {}, and driving these couplers, which do not "
-                      "answer: {}. Bring them back, or switch them off and name each with `--off`",
-                      hosts_at(visit, request.silent_seats),
-                      couplers_at(visit.controller().io, request.silent_posts)));
+          fmt::format(
+              "may still be running on {}, and driving these couplers, which do not "
+              "answer: {}. Bring them back, or switch them off and name each with `--force --off`",
+              hosts_at(visit, request.silent_seats),
+              couplers_at(visit.controller().io, request.silent_posts)));
     case Outcome::state_on_silent_host:
       return failure(client::Result::refused,
                      fmt::format("needs {}. A host that does not answer may have a confirmed "
-                                 "write that the others lack. Bring each back, or give up any "
-                                 "such write with `vplc resume --force`",
+                                 "write that the others lack, or still be running it. Bring each "
+                                 "back, or give up any such write with `vplc resume --force`",
                                  hosts_at(visit, request.silent_seats)));
   }
   return reply;

@@ -224,7 +224,8 @@ Census::Verdict Census::judge(SeatIndex seat) const {
       if (report.stored || report.disk.birth > newest.disk.birth) verdict.refuted = true;
       continue;
     }
-    if (report.disk.receipt.cycle > newest.stored.cycle) verdict.refuted = true;
+    if (report.disk.receipt.seats != 0 && report.disk.receipt.cycle > newest.stored.cycle)
+      verdict.refuted = true;
     if (!is_first && !newest.disk.stored_pedigree.covers(report.disk.pedigree))
       verdict.refuted = true;
     if (report.started <= newest.stored_epoch) continue;

@@ -7,14 +7,20 @@ using wire::Report;
 
 /// A spare's disk is behind by the time between two receipts, and by two saves.
 constexpr Duration kOldestFreshDisk = 5s;
-constexpr Cycle kMostFreshScans = 3;
+/// A copy's disk is a second behind at most, unless an alarm says so.
+constexpr Duration kOldestTrustedSave = 3s;
+
+Cycle scans_in(Duration length, Duration period) {
+  constexpr Cycle kFewest = 3;
+  return std::max<Cycle>(length / period, kFewest);
+}
 
 }  // namespace
 
 bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Duration period) {
   const Report& newest = census[seat];
   const Epoch last_start = census.latest_start(census.born(newest.disk.birth));
-  const Cycle slack = std::max<Cycle>(kOldestFreshDisk / period, kMostFreshScans);
+  const Cycle slack = scans_in(kOldestFreshDisk, period);
   return census.where([&](const Report& each) {
     // Cycles do not count the time between two runs.
     if (last_start > newest.stored_epoch && each.started < last_start) return true;
@@ -23,6 +29,45 @@ bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Durati
     if (reached <= run_from && each.started < newest.started) return true;
     return std::max(reached, run_from) + slack < newest.stored.cycle;
   }) != 0;
+}
+
+Cycle last_cycle_beside(const Census& census, SeatIndex seat, const Spec& spec) {
+  const Report& newest = census[seat];
+  if (newest.stored_final) return newest.stored.cycle;
+  return newest.stored.cycle + scans_in(kOldestTrustedSave, spec.period);
+}
+
+bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied, const Spec& spec) {
+  return applied > std::max(census[seat].stored.cycle, spec.first_cycle) +
+                       scans_in(kOldestTrustedSave, spec.period);
+}
+
+void note_departure(const Context& context, Storage& storage, Cycle held) {
+  // The last receipt must stay if it is a mark, or all that this disk has of some write.
+  const wire::DiskReceipt last = storage.start().receipt;
+  if (context.level() < Level::k0_8 || std::popcount(last.seats) == 1 ||
+      last.cycle > storage.confirmed().cycle)
+    return;
+  storage.keep_receipt(
+      {{.birth = storage.birth(), .pedigree = storage.pedigree()}, {held + 1}, true});
+}
+
+bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
+                           const Context& context) {
+  const Report& newest = census[seat];
+  if (std::popcount(census.silent()) != 1 || !newest.stored || context.level() < Level::k0_8)
+    return false;
+  // A host that has left since may have been the other one with a write.
+  const bool has_same_hosts =
+      newest.disk.seats == context.spec.seats.size() && !census.follows_move(seat) &&
+      (hosted_seats(context) == context.all_seats() ||
+       newest.disk.revision >= context.editions.newest().provenance.revision);
+  const auto is_ahead = [&](const Report& each) {
+    const wire::DiskReceipt receipt = each.disk.receipt;
+    return receipt.cycle > newest.stored.cycle && (receipt.seats != 0 || !newest.stored_final);
+  };
+  return has_same_hosts && (census.bad_disks(seat) | census.where(is_ahead)) == 0 &&
+         applied <= last_cycle_beside(census, seat, context.spec);
 }
 
 }  // namespace vplc::replica

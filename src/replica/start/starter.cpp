@@ -24,6 +24,8 @@ constexpr Duration kLongestRecordRetry = 400ms;
 constexpr Duration kRecordSilence = 2s;
 /// For so long a silent seat is taken to be slow, or booting.
 constexpr Duration kPatience = 5s;
+/// Unasked, it goes on without one seat after so long.
+constexpr Duration kPatienceWithOne = 3s;
 constexpr Duration kRestartMargin = 2s;
 /// A primary's clock may gain on the calendar by one part in this many.
 constexpr std::int64_t kLeastTicksPerGain = 32;
@@ -31,9 +33,6 @@ constexpr std::int64_t kLeastTicksPerGain = 32;
 constexpr Duration kShortestPeriod = 1ms;
 /// A running copy's disk is no further behind, unless an alarm says so.
 constexpr Duration kOldestSave = 1s;
-/// A state that is so far behind the couplers is from a disk that stopped saving, or has gone back.
-constexpr Duration kOldestTrustedSave = 3 * kOldestSave;
-constexpr Cycle kMostTrustedScans = 3;
 
 Duration idle_pause(Duration waited) {
   return std::min(waited / 4, kLongestIdlePause);
@@ -103,9 +102,12 @@ bool Starter::is_majority(std::uint64_t seats) const {
   return 2 * static_cast<std::size_t>(std::popcount(seats)) > context_.spec.seats.size();
 }
 
+bool Starter::heard_all_couplers() const {
+  return (context_.editions.newest().posts & ~answered_) == 0;
+}
+
 bool Starter::heard_everyone() const {
-  const std::uint64_t posts = context_.editions.newest().posts;
-  return census_.reported() == context_.all_seats() && (answered_ & posts) == posts;
+  return census_.reported() == context_.all_seats() && heard_all_couplers();
 }
 
 std::uint8_t Starter::awaited() const {
@@ -189,6 +191,7 @@ void Starter::on_survey(const wire::Survey& survey) {
   if (!active() || survey.seat == context_.spec.seat) return;
   const Instant now = context_.now();
   if (survey.start != Epoch::none && !survey.tests_disk()) rival_heard_at_ = now;
+  if (has_bit(missed_, survey.seat)) life_seen_at_ = now;
   // A host has come up, or the asker has a copy.
   if (phase_ == Phase::pausing && (has_bit(missed_, survey.seat) || survey.edition.value != 0)) {
     missed_ &= ~bit(survey.seat);
@@ -238,14 +241,16 @@ void Starter::on_vote(const wire::Vote& vote) {
 void Starter::on_answer(const wire::Answer& answer) {
   if (!active() || recording() || answer.post >= wire::kFirstWitness) return;
   answered_ |= bit(answer.post);
+  stayed_on_ = (stayed_on_ & ~bit(answer.post)) | (answer.applied != 0 ? bit(answer.post) : 0);
   highest_ = std::max(highest_, answer.promised);
   if (answer.applied > last_applied_) life_seen_at_ = context_.now();
   last_applied_ = std::max(last_applied_, answer.applied);
   if (phase_ == Phase::surveying && heard_everyone()) next_at_ = Instant::min();
 }
 
-bool Starter::needs_every_seat() const {
-  return lost_ ? missed_ == 0 : rests_on_everyone_;
+std::uint64_t Starter::needed_seats() const {
+  if (!lost_) return rests_on_everyone_ ? hosted_seats(context_) : 0;
+  return missed_ == 0 || spares_a_seat() ? hosted_seats(context_) & ~missed_ : 0;
 }
 
 bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
@@ -254,7 +259,7 @@ bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
   // Any one disk that survives must show that the controller has run. See spec/founding.
   const bool is_first = !lost_ && !census_[context_.spec.seat].stored;
   if (is_first && (hosted_seats(context_) & ~recorded & ~marked_) != 0) return false;
-  return is_majority(recorded) && (!needs_every_seat() || (hosted_seats(context_) & ~agreed) == 0);
+  return is_majority(recorded) && (needed_seats() & ~agreed) == 0;
 }
 
 bool Starter::gives_way(Instant now) {
@@ -286,6 +291,10 @@ void Starter::judge(SeatIndex newest, Instant now) {
   const bool was_lost = lost_;
   lost_ = refuted || verdict.unproven || verdict.starters != 0;
   rests_on_everyone_ = verdict.rests_on_everyone;
+  absence_.can_be_spared = lost_ && can_spare_silent_seat(census_, newest, last_applied_, context_);
+  absence_.follows_clean_end = absence_.can_be_spared && !refuted && verdict.starters == 0;
+  absence_.is_vouched_for = absence_.follows_clean_end && (stayed_on_ & answered_) != 0 &&
+                            !supersedes(highest_, census_[newest].stored_epoch);
   finds_no_run_ = !census_[newest].stored && !follows_a_lost_run();
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
   const Instant long_ago = now - kPatience;
@@ -295,16 +304,31 @@ void Starter::judge(SeatIndex newest, Instant now) {
   says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
+bool Starter::has_consent(SeatIndex newest) const {
+  return restarts_unasked() && census_[newest].disk.revision >= context_.spec.past.restarts_since;
+}
+
+bool Starter::spares_a_seat() const {
+  return absence_.can_be_spared && request_ != nullptr && !request_->force;
+}
+
+bool Starter::resumes_unasked(Instant now) const {
+  const SeatIndex own = context_.spec.seat;
+  // Only an operator gives up all retained values.
+  if (!census_[own].stored || !(has_consent(own) || absence_.is_vouched_for)) return false;
+  return missed_ == 0 ||
+         (absence_.can_be_spared && now >= std::max(since_, life_seen_at_) + kPatienceWithOne);
+}
+
 StopDoubt Starter::doubt_of(SeatIndex newest) const {
-  if ((census_.bad_disks(newest) | missed_) != 0) return StopDoubt::missing_disk;
-  // Servers seldom lose power together, and nothing shows that the last one's disk is old.
-  const bool has_consent =
-      restarts_unasked() && census_[newest].disk.revision >= context_.spec.past.restarts_since;
-  if (!has_consent && may_have_ended_on_one_disk(census_, newest, context_))
+  // Servers seldom lose power together, and nothing shows that the last one took a stop.
+  const bool trusts_disks = has_consent(newest) || absence_.is_vouched_for;
+  if (census_.bad_disks(newest) != 0 || (missed_ != 0 && !(trusts_disks && spares_a_seat())))
+    return StopDoubt::missing_disk;
+  if (!trusts_disks && may_have_ended_on_one_disk(census_, newest, context_))
     return StopDoubt::one_disk;
-  const Cycle stored = std::max(census_[newest].stored.cycle, context_.spec.first_cycle);
-  const Cycle slack = std::max<Cycle>(kOldestTrustedSave / context_.spec.period, kMostTrustedScans);
-  return last_applied_ > stored + slack ? StopDoubt::old_state : StopDoubt::none;
+  return couplers_are_ahead(census_, newest, last_applied_, context_.spec) ? StopDoubt::old_state
+                                                                           : StopDoubt::none;
 }
 
 std::optional<Outcome> Starter::refusal(SeatIndex newest) {
@@ -319,7 +343,7 @@ std::optional<Outcome> Starter::refusal(SeatIndex newest) {
   if (census_.leaves_old_majority(newest)) return Outcome::too_few_hosts;
   if (census_.follows_move(newest) && !request.former_hosts_let_go) return Outcome::former_hosts;
   if (lost_ && !request.force) {
-    if (missed_ != 0) return Outcome::state_on_silent_host;
+    if (missed_ != 0 && !spares_a_seat()) return Outcome::state_on_silent_host;
     if (request.displaced_seats == 0 && census_.may_have_lost_writes(newest)) {
       return Outcome::state_on_lost_disks;
     }
@@ -367,9 +391,15 @@ void Starter::conclude(Instant now) {
   judge(newest, now);
   // Reports are of different moments, so one survey can catch a start halfway.
   if (lost_ && !was_lost && request_ == nullptr) return pause(now, Outcome::busy);
-  if (lost_ && request_ == nullptr && newest == own && is_on_duty() && restarts_unasked() &&
-      census_[own].disk.revision >= context_.spec.past.restarts_since) {
-    request_ = unattended_.ask(census_, newest, heard_everyone(), now);
+  // A late report may have taken away the grounds for its own request.
+  if (lost_ && unattended_.made(request_) && !resumes_unasked(now))
+    return pause(now, Outcome::busy);
+  if (lost_ && request_ == nullptr && newest == own && is_on_duty()) {
+    if (resumes_unasked(now)) {
+      request_ = unattended_.ask(census_, heard_all_couplers(), now);
+    } else {
+      unattended_.rest();
+    }
   }
   if (const std::optional<Outcome> refused = request_ != nullptr ? refusal(newest) : std::nullopt) {
     return pause(now + kLostPause, *refused);
@@ -380,6 +410,13 @@ void Starter::conclude(Instant now) {
                                               : lost() ? kLostPause
                                                        : 0ms),
                  Outcome::newer_elsewhere);
+  }
+  // The silent seat may only be cut off from the others, and its run go on at the couplers.
+  if (spares_a_seat() && now < life_seen_at_ + context_.timing.abandonment) {
+    if (now + kRoundTime >= std::min(request_->enter_by, request_->deadline))
+      return pause(now + kRoundTime, Outcome::state_on_silent_host);
+    answered_ = 0;
+    return survey(now);
   }
   if (context_.services.platform.is_behind(context_.spec.id)) {
     return pause(now + backoff(now), Outcome::behind);
@@ -464,7 +501,7 @@ void Starter::begin_recording(Instant now) {
   }
   highest_ = start_ = wire::epoch_above(highest_, context_.spec.seat);
   has_fenced_ = false;
-  has_acted_ = request_ != nullptr && request_->force;
+  has_acted_ = spares_a_seat() || (request_ != nullptr && request_->force);
   seek_agreement(now);
 }
 
@@ -549,7 +586,8 @@ std::optional<Launch> Starter::launch() {
   const ScanId stored = census_[spec.seat].stored;
   const Edition& edition = context_.editions.newest();
   const Duration calendar = context_.services.platform.calendar();
-  const bool is_unattended = unattended_.made(request_);
+  const bool has_lost_scans = lost_ && !(spares_a_seat() && absence_.follows_clean_end);
+  const bool is_unattended = has_lost_scans && unattended_.made(request_);
   Restored restored;
   Ledger ledger;
   Cycle reach = 0;
@@ -571,7 +609,7 @@ std::optional<Launch> Starter::launch() {
               .lost_scans = saved.unrun != 0 ? saved.lost_scans : 0};
     ledger.obeyed = saved.obeyed;
     ledger.given_up = saved.given_up;
-    if (!lost_) ledger.device_permit = saved.device_permit;
+    if (!has_lost_scans) ledger.device_permit = saved.device_permit;
     // The forces are gone, and one may have held a motor off.
     if (is_unattended && saved.force_count != 0) ledger.stopped |= kStoppedByOperator;
   } else {
@@ -606,9 +644,13 @@ std::optional<Launch> Starter::launch() {
     const bool trusts_date = resumes == 1 && restored.age >= Duration() && dated > cycle;
     cycle = std::max(cycle, dated) + (trusts_date ? 0 : resumes * kResumeCycles);
     cycle = std::max(cycle, last_applied_ + 1);
-    if (request_ != nullptr && request_->doubt == StopDoubt::missing_disk)
+    if (spares_a_seat()) {
+      ledger.given_up.add(last_cycle_beside(census_, spec.seat, spec), cycle);
+    } else if (request_ != nullptr && request_->doubt == StopDoubt::missing_disk) {
       ledger.given_up.add(stored.cycle, cycle);
-    if (stored) ledger.lost_scans += scans_lost(stored.cycle, applied, restored.age, spec.period);
+    }
+    if (stored && has_lost_scans)
+      ledger.lost_scans += scans_lost(stored.cycle, applied, restored.age, spec.period);
   }
   ledger.lost_scans = std::min<std::uint64_t>(ledger.lost_scans, UINT32_MAX);
   std::memcpy(&restored.state[kLedgerBytes + st::kLostScans.offset], &ledger.lost_scans,

@@ -1,11 +1,12 @@
 // Starts a run of a controller that has no live copy. It keeps these invariants:
 //  - By itself it starts only on formatted disks, or from the proven end of the last run. All else
-//    is a resume, which an operator asks for, or the description.
+//    is a resume, which an operator asks for, or the description. Where the proof rests on a
+//    coupler, the start takes the steps of a resume too.
 //  - A majority of seats has the start on disk before anything is released, so that two starts
 //    exclude each other, and no older state passes for the last one again.
 //  - A start that it gives up is on record as such, so that it hides nothing and blocks nothing.
-//  - Unless forced, a resume has every confirmed write: any seat may have been left alone with one,
-//    so all of them have shown their disks and given up their copies.
+//  - Unless forced, a resume has every confirmed write: any two seats may have had one, so all
+//    but one have shown their disks and given up their copies.
 //  - Beside a silent seat, whose run may go on, a resume first sees that enough disks take writes.
 //    It then fences every segment that is not declared off, and has the seats agree once more.
 //  - A resume begins stopped unless the disks show that they have every stop.
@@ -63,9 +64,10 @@ class Starter {
   enum class Phase : std::uint8_t { resting, pausing, surveying, recording, fencing };
 
   [[nodiscard]] bool is_majority(std::uint64_t seats) const;
+  [[nodiscard]] bool heard_all_couplers() const;
   [[nodiscard]] bool heard_everyone() const;
-  /// A majority is not enough, because any seat may have had a later scan.
-  [[nodiscard]] bool needs_every_seat() const;
+  /// The seats that must agree besides a majority, because any may have had a later scan.
+  [[nodiscard]] std::uint64_t needed_seats() const;
   [[nodiscard]] bool is_enough(std::uint64_t recorded, std::uint64_t agreed) const;
   [[nodiscard]] Duration backoff(Instant now) const;
   /// It resumes, and some seat knows of an earlier start.
@@ -81,6 +83,12 @@ class Starter {
   /// Whether some seat has a copy, or is starting one. If so, this attempt is over.
   bool gives_way(Instant now);
   void judge(SeatIndex newest, Instant now);
+  /// The description lets the state at that seat restart with no operator.
+  [[nodiscard]] bool has_consent(SeatIndex newest) const;
+  /// It has a request that goes on beside a silent seat, and gives up no write.
+  [[nodiscard]] bool spares_a_seat() const;
+  /// Whether this seat is to ask itself for a resume from its own state.
+  [[nodiscard]] bool resumes_unasked(Instant now) const;
   [[nodiscard]] StopDoubt doubt_of(SeatIndex newest) const;
   /// Fills in the request's results, and says why it may not resume from the state at that seat.
   std::optional<Outcome> refusal(SeatIndex newest);
@@ -112,6 +120,15 @@ class Starter {
   /// Nor is it likely that some seat is only slow to give that proof, or to say that it runs.
   bool says_lost_ = false;
   bool rests_on_everyone_ = false;
+  /// What the last survey showed beside one silent seat.
+  struct {
+    /// As can_spare_silent_seat.
+    bool can_be_spared = false;
+    /// Besides, the newest state ended a run, and nothing tells of a later one.
+    bool follows_clean_end = false;
+    /// Nor does a coupler that has stayed on, which any run without all seats would have fenced.
+    bool is_vouched_for = false;
+  } absence_;
   bool finds_no_run_ = false;
   bool seen_run_ = false;
   bool has_fenced_ = false;
@@ -148,6 +165,8 @@ class Starter {
   std::optional<std::uint64_t> sound_disks_;
   /// Segments that answered the survey. Each leaves the set once it is fenced.
   std::uint64_t answered_ = 0;
+  /// Those that have applied a scan since they booted, by their last answer.
+  std::uint64_t stayed_on_ = 0;
   Epoch highest_{};
   Epoch start_{};
   wire::Birth birth_ = 0;

@@ -4,6 +4,8 @@ namespace vplc::replica {
 namespace {
 
 constexpr Duration kSurvivorsChance = 5s;
+/// It then surveys anew, since a silent seat may be back, whose disk works.
+constexpr Duration kLongestDiskTest = 3s;
 
 struct OwnRequest : Request {
   void finish(Outcome /*outcome*/) noexcept override {}
@@ -11,13 +13,7 @@ struct OwnRequest : Request {
 
 }  // namespace
 
-Request* Unattended::ask(const Census& census, SeatIndex newest, bool heard_all_couplers,
-                         Instant now) {
-  // Only an operator gives up all retained values.
-  if (census.silent() != 0 || !census[newest].stored) {
-    rest();
-    return nullptr;
-  }
+Request* Unattended::ask(const Census& census, bool heard_all_couplers, Instant now) {
   lost_since_ = std::min(lost_since_, now);
   // A copy that only waits for votes would lose nothing.
   if (census.where([](const wire::Report& each) { return each.may_claim; }) != 0) {
@@ -26,6 +22,7 @@ Request* Unattended::ask(const Census& census, SeatIndex newest, bool heard_all_
   }
   request_ = std::make_unique<OwnRequest>();
   request_->kind = Request::Kind::restart;
+  request_->enter_by = now + kLongestDiskTest;
   request_->deadline = kNever;
   return request_.get();
 }

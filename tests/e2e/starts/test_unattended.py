@@ -30,12 +30,12 @@ couplers = [{{ name = "io", inputs = 1, outputs = 4 }}]
 HOSTS = ["host1", "host2", "host3"]
 
 
-class UnattendedTest(PlantCase):
+class UnattendedCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM, CONTROLLER.format(network=own_network(self.folder)))
 
-    def boot(self, hosts=HOSTS):
-        self.live = [self.start("field", self.plant, "field")]
+    def boot(self, hosts=HOSTS, with_field=True):
+        self.live = [self.start("field", self.plant, "field")] if with_field else []
         self.live += [self.start("host", self.plant, host) for host in hosts]
 
     def begin(self, old="", new=""):
@@ -44,18 +44,20 @@ class UnattendedTest(PlantCase):
         self.wait_until_whole()
         self.run_vplc("write", self.plant, "line", "Setpoint", "4711")
 
-    def cut_the_power_and_boot(self, hosts=HOSTS):
+    def cut_the_power_and_boot(self, hosts=HOSTS, with_field=True):
         for number in signal.SIGSTOP, signal.SIGKILL:
             for process in self.live:
                 process.send_signal(number)
         for process in self.live:
             process.wait()
-        self.boot(hosts)
+        self.boot(hosts, with_field)
 
     def restarts(self):
         lines = self.run_vplc("events", self.plant, "--json").stdout.splitlines()
         return [each for each in map(json.loads, lines) if each["event"] == "restarted"]
 
+
+class UnattendedTest(UnattendedCase):
     def deploy_with(self, old, new):
         self.plant.write_text(self.plant.read_text().replace(old, new))
         return self.run_vplc("deploy", self.plant).stdout
@@ -137,7 +139,8 @@ class UnattendedTest(PlantCase):
     def wait_without_host3(self):
         self.begin()
         self.run_vplc("deploy", self.plant)
-        self.cut_the_power_and_boot(HOSTS[:2])
+        # With its couplers silent too, host3 may still be driving them.
+        self.cut_the_power_and_boot(HOSTS[:2], with_field=False)
         self.wait_for(lambda: "restarts by itself once it hears host3" in self.run_vplc(
             "status", self.plant, statuses=(0, 1)).stdout, "the warning")
 

@@ -1,0 +1,41 @@
+"""One server does not boot."""
+
+import signal
+
+from starts import test_unattended
+
+
+class AbsentHostTest(test_unattended.UnattendedCase):
+    def expect_it_to_run_with_its_write(self):
+        self.wait_for(lambda: self.status()["controllers"]["line"]["state"] == "protected", "a run")
+        self.assertEqual(self.read("line", "Setpoint"), 4711)
+        self.run_vplc("write", self.plant, "line", "Setpoint", "4712")
+
+    def test_a_restart_does_without_the_last_primary(self):
+        self.begin()
+        primary = self.status_of("line")["primary"]
+        self.cut_the_power_and_boot([host for host in test_unattended.HOSTS if host != primary])
+        self.expect_it_to_run_with_its_write()
+        self.assertGreater(self.read("line", "AtFirst"), 0)
+
+    def test_a_plain_resume_does_without_it_and_begins_stopped(self):
+        self.begin('"restart"', '"wait"')
+        others = test_unattended.HOSTS[1:]
+        self.cut_the_power_and_boot(others)
+        self.wait_for(lambda: all(self.status()["hosts"][host]["up"] for host in others), "hosts")
+        said = self.run_vplc("resume", self.plant, "--lost").stdout
+        self.assertIn("STOPPED, since a missing disk may have had a stop", said)
+        self.run_vplc("start", self.plant, "line")
+        self.expect_it_to_run_with_its_write()
+
+    def test_two_hosts_start_after_a_clean_stop_beside_couplers_that_stayed_on(self):
+        self.begin('"restart"', '"wait"')
+        for host in self.live[1:]:
+            host.send_signal(signal.SIGTERM)
+        for host in self.live[1:]:
+            host.wait()
+        for host in "host1", "host2":
+            self.start("host", self.plant, host)
+        self.expect_it_to_run_with_its_write()
+        self.assertEqual(self.read("line", "AtFirst"), 0)
+        self.assertEqual(self.restarts(), [])

@@ -1,0 +1,222 @@
+// Starts and resumes while one of a controller's hosts does not answer.
+#include "sim/outage.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::RunCommand;
+
+Shape plant_of(std::uint32_t hosts, bool restarts = false, std::uint32_t standbys = 1) {
+  return {.hosts = hosts,
+          .standbys = standbys,
+          .period = 10ms,
+          .clients = 0,
+          .restarts_unasked = restarts};
+}
+
+void write(Scenario& plant, std::uint32_t value, RunCommand command = {}) {
+  plant.world.excuse_deadlines();
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", value, command), Outcome::done);
+}
+
+void start_all_but(Scenario& plant, std::uint64_t absent) {
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+    if (!has_bit(absent, host)) plant.host(host).start();
+  }
+}
+
+bool runs_within(Scenario& plant, Duration limit) {
+  return plant.world.run_until([&] { return plant.machine().driven(); }, limit);
+}
+
+bool has_no_run(Scenario& plant) {
+  return !plant.world.run_until([&] { return plant.world.primary(0).has_value(); }, 30s);
+}
+
+TEST(AbsentHost, ARestartKeepsEveryWriteWhicheverItIs) {
+  for (const std::uint32_t hosts : {3, 4, 6}) {
+    for (const std::uint32_t standbys : {1, 2}) {
+      for (std::uint32_t absent = 0; absent < hosts; ++absent) {
+        SCOPED_TRACE(testing::Message() << hosts << " " << standbys << " " << absent);
+        Scenario plant(plant_of(hosts, true, standbys), 1 + absent);
+        plant.world.run_for(2s);
+        write(plant, 222);
+        black_out(plant);
+        start_all_but(plant, bit(absent));
+        ASSERT_TRUE(runs_within(plant, 5s));
+        EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+        plant.world.run_for(1s);
+        write(plant, 333);
+        plant.host(absent).start();
+        EXPECT_TRUE(plant.becomes_healthy());
+        EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 333U);
+      }
+    }
+  }
+}
+
+TEST(AbsentHost, AnotherMayBeAbsentAtEachRestart) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario plant(plant_of(3, true), seed);
+    for (std::uint32_t round = 1; round <= 4; ++round) {
+      plant.world.run_for(1s);
+      write(plant, round);
+      black_out(plant);
+      start_all_but(plant, bit(plant.world.random().below(3)));
+      ASSERT_TRUE(runs_within(plant, 5s)) << seed << " " << round;
+      ASSERT_EQ(read_tag(plant.world, 0, "BatchTarget"), round) << seed;
+    }
+  }
+}
+
+TEST(AbsentHost, AConfirmedStopStands) {
+  for (const std::uint32_t absent : {0, 1, 2}) {
+    Scenario plant(plant_of(3, true));
+    write(plant, 222, RunCommand::stop);
+    black_out(plant);
+    start_all_but(plant, bit(absent));
+    EXPECT_FALSE(runs_within(plant, 10s));
+    EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+  }
+}
+
+TEST(AbsentHost, APlainResumeKeepsEveryWriteAndBeginsStopped) {
+  for (const std::uint32_t absent : {0, 1, 2}) {
+    Scenario plant(plant_of(3));
+    write(plant, 222);
+    black_out(plant);
+    start_all_but(plant, bit(absent));
+    EXPECT_TRUE(has_no_run(plant));
+    const Call resume{0, [](auto& request) { request.kind = replica::Request::Kind::restart; }, 3s};
+    plant.judged = false;
+    EXPECT_TRUE(plant.world.call((absent + 1) % 3, resume) == Outcome::done ||
+                plant.world.call((absent + 2) % 3, resume) == Outcome::done);
+    EXPECT_TRUE(plant.stays_safe());
+    EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  }
+}
+
+TEST(AbsentHost, NoSecondMayBeAbsentOrHaveABadDisk) {
+  enum class Second : std::uint8_t { absent, emptied, put_back };
+  for (const Second second : {Second::absent, Second::emptied, Second::put_back}) {
+    Scenario plant(plant_of(6, true));
+    plant.world.run_for(2s);
+    const Disk::Contents old = plant.host(1).disk().contents();
+    write(plant, 222);
+    black_out(plant);
+    if (second == Second::emptied) plant.host(1).disk().replace({});
+    if (second == Second::put_back) plant.host(1).disk().replace(old);
+    start_all_but(plant, second == Second::absent ? 0b11 : 0b01);
+    EXPECT_TRUE(has_no_run(plant));
+    EXPECT_FALSE(plant.world.resume(0));
+  }
+}
+
+TEST(AbsentHost, ARunThatGoesOnThereIsLeftAlone) {
+  for (const Duration period : {10ms, 500ms}) {
+    Shape shape = plant_of(3, true);
+    shape.period = period;
+    Scenario plant(shape);
+    write(plant, 222);
+    for (const std::uint32_t host : {1, 2}) {
+      plant.host(host).crash();
+      plant.world.cut(plant.world.between_hosts(0, host), 1h);
+    }
+    plant.run_periods(4);
+    start_all_but(plant, bit(0));
+    const Call resume{0, [](auto& request) { request.kind = replica::Request::Kind::restart; }, 3s};
+    plant.world.run_for(100ms);
+    EXPECT_EQ(plant.world.call(1, resume), Outcome::state_on_silent_host);
+    EXPECT_FALSE(plant.world.run_until([&] { return plant.machine().safe(); }, 30s));
+    EXPECT_EQ(plant.world.primary(0), 0U);
+  }
+}
+
+TEST(AbsentHost, ARestartWaitsForTheOneThatTheOthersLeftRunning) {
+  for (const std::uint32_t last : {0, 1, 2}) {
+    Scenario plant(plant_of(3, true, 2));
+    write(plant, 222);
+    for (const std::uint32_t step : {1, 2}) {
+      Host& host = plant.host((last + step) % 3);
+      for (const auto presence : {replica::Presence::shutting_down, replica::Presence::departing}) {
+        host.set_presence(presence);
+        plant.world.run_for(1s);
+      }
+      host.stop();
+    }
+    plant.world.run_for(10s);
+    stop_plant(plant);
+    start_all_but(plant, bit(last));
+    EXPECT_TRUE(has_no_run(plant));
+    plant.host(last).start();
+    EXPECT_TRUE(runs_within(plant, 2s));
+    EXPECT_EQ(plant.world.status(0).lost_scans, 0U);
+  }
+}
+
+TEST(AbsentHost, ItMayBootAtAnyMomentOfTheStart) {
+  for (const bool is_clean : {false, true}) {
+    for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+      Scenario plant(plant_of(3, !is_clean), seed);
+      write(plant, 222);
+      if (is_clean) {
+        ASSERT_TRUE(plant.world.stop_cleanly());
+      } else {
+        black_out(plant);
+      }
+      const std::uint32_t late = seed % 3;
+      start_all_but(plant, bit(late));
+      const auto begins = [&] { return plant.world.primary(0).has_value(); };
+      plant.world.run_until(begins, 3s + plant.draw_length(90));
+      plant.host(late).start();
+      ASSERT_TRUE(runs_within(plant, 5s)) << is_clean << " " << seed;
+      ASSERT_TRUE(plant.becomes_healthy());
+      EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+    }
+  }
+}
+
+TEST(AbsentHost, ACleanStartOfThreeGoesOnIfACouplerStayedOnOrItMayRestart) {
+  for (const bool restarts : {false, true}) {
+    for (const std::uint32_t absent : {0, 1, 2}) {
+      Scenario plant(plant_of(3, restarts));
+      write(plant, 222);
+      ASSERT_TRUE(plant.world.stop_cleanly());
+      if (restarts) plant.machine().reboot();
+      start_all_but(plant, bit(absent));
+      ASSERT_TRUE(runs_within(plant, 5s)) << restarts << absent;
+      EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+      EXPECT_EQ(plant.world.status(0).lost_scans, 0U);
+      EXPECT_FALSE(plant.world.status(0).unattended);
+    }
+  }
+}
+
+TEST(AbsentHost, AnOldDiskBesideItStartsNoEarlierRun) {
+  for (const bool couplers_stay_on : {false, true}) {
+    Scenario plant(plant_of(3));
+    plant.world.excuse_deadlines();
+    ASSERT_TRUE(plant.world.stop_cleanly());
+    const Disk::Contents old = plant.host(1).disk().contents();
+    start_all_but(plant, bit(0));
+    ASSERT_TRUE(runs_within(plant, 5s));
+    plant.world.run_for(200ms);
+    write(plant, 222, RunCommand::stop);
+    ASSERT_TRUE(plant.world.stop_cleanly());
+    if (!couplers_stay_on) plant.machine().reboot();
+    plant.host(1).disk().replace(old);
+    start_all_but(plant, bit(2));
+    EXPECT_TRUE(has_no_run(plant));
+    if (couplers_stay_on) {
+      EXPECT_FALSE(plant.world.resume(0));
+    }
+    plant.host(2).start();
+    plant.world.run_for(3s);
+    if (!plant.world.primary(0)) plant.world.resume(0);
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  }
+}
+
+}  // namespace
+}  // namespace vplc::sim
