@@ -61,6 +61,14 @@ A wrong guess: byte 52 of that line looked free, but holds the lost pulse. The l
 
 A field has no program, so it cannot know where a control word lies. Hence the description states the safe value, and a wrong one is refused. Zeros would be "disable voltage", on which a motor coasts.
 
+## Vendors' names
+
+TwinCAT and CODESYS give one name to blocks with different inputs and rules, so a program gets one set. A union of all inputs would have hidden those rules: TwinCAT ignores an edge while a block is busy, and counts all turns of a modulo axis.
+The rules for `Execute` are those that the manuals of Beckhoff, ABB and Yaskawa state alike. A first version kept `InVelocity` on after `Execute` fell, from memory of PLCopen's second edition. All three manuals say otherwise, and that edition itself could not be opened.
+The formula for a cam's scaling is from CODESYS's manual.
+
+These were not found in any manual that could be opened: the defaults of TwinCAT's `Override` and `RatioNumerator`, the name of its `ActualVelocity` and its modulo factor for a linear axis; the default `Direction` of CODESYS's `MC_MoveVelocity`, which is taken from a sister block; its default ramp type; and the defaults of `MC_CamTableSelect`.
+
 ## Measured
 
 On two CPUs of a 32-core machine that had a load of 60 to 80 from other work:

@@ -39,7 +39,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   std::string motion;
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
     if (file + 1 == sources.size()) {
-      motion = motion_library(user, options.dialect);
+      motion = motion_library(user, options.dialect, tools);
       sources[file].text =
           standard_blocks(sources, needs.kinds, std::ranges::count(tools, Tool::openplc) > 0) +
           motion;

@@ -349,7 +349,7 @@ TEST(Unsupported, IsNamedInOneMessageThatSaysWhatToDo) {
       {program_of("n : INT;", "<<<<<<< HEAD\nn := 1;\n=======\n>>>>>>> new"), "merge conflict"},
       {"<html/>", "this kind of XML"},
       {program_of("a : AXIS_REF; m : MC_TorqueControl;", "m(Axis := a);"), "MC_TorqueControl"},
-      {program_of("m : Tc2_MC2.MC_Power;", ""), "libraries"},
+      {program_of("m : Tc2_System.ADSREAD;", ""), "libraries"},
       {program_of("x : BOOL;", "IF x := TRUE THEN END_IF"), "within an expression"},
       {program_of("x : BOOL;", "__TRY x := TRUE; __CATCH __ENDTRY"), "__TRY"},
       {"FUNCTION_BLOCK \"Belt\" VAR n : INT; END_VAR BEGIN #n := 1; END_FUNCTION_BLOCK", "Siemens"},

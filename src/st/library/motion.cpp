@@ -4,6 +4,7 @@
 #include <map>
 #include <sstream>
 
+#include "base/error.hpp"
 #include "st/embedded_motion.hpp"
 
 namespace vplc::st {
@@ -19,50 +20,93 @@ std::map<std::string, syntax::Name> declared_in(const syntax::Tree& tree) {
   return names;
 }
 
-std::string expanded(const std::string& source) {
-  constexpr std::string_view kDefine = "{define ";
-  std::map<std::string, std::string> words;
-  std::string text;
-  std::istringstream lines(source);
-  for (std::string line; std::getline(lines, line);) {
-    std::string defined;
-    if (line.starts_with(kDefine)) {
-      defined = line.substr(kDefine.size(), line.find('}') - kDefine.size());
-      line.erase(0, line.find('}') + 1);
-    }
-    for (auto open = line.find('{'); open != std::string::npos; open = line.find('{', open)) {
-      const std::size_t length = line.find('}', open) - open - 1;
-      line.replace(open, length + 2, words.at(line.substr(open + 1, length)));
-    }
-    if (defined.empty()) {
-      text += line + '\n';
-    } else {
-      words[defined] = line;
+/// Carries out the words in braces, for one maker's names.
+class Expander {
+ public:
+  explicit Expander(std::string_view names) : names_(names) {}
+
+  void add(std::string_view file) {
+    std::istringstream lines{std::string(file)};
+    bool is_wanted = true;
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with("{for ")) {
+        is_wanted = take_word(line).find(names_) != std::string::npos;
+      } else if (is_wanted && is_for_these(line)) {
+        add_line(std::move(line));
+      }
     }
   }
-  return text;
-}
+
+  [[nodiscard]] const std::string& text() { return words_[""]; }
+
+ private:
+  static std::string take_word(std::string& line) {
+    const std::size_t end = line.find('}');
+    std::string word = line.substr(1, end - 1);
+    line.erase(0, end + 1);
+    return word;
+  }
+
+  bool is_for_these(std::string& line) const {
+    const bool is_limited = line.starts_with("{standard") || line.starts_with("{twincat") ||
+                            line.starts_with("{codesys");
+    return !is_limited || take_word(line).find(names_) != std::string::npos;
+  }
+
+  void add_line(std::string line) {
+    constexpr std::string_view kDefine = "define ";
+    if (line == "{end}") return defined_.clear();
+    const bool defines = line.starts_with(fmt::format("{{{}", kDefine));
+    if (defines) defined_ = take_word(line).substr(kDefine.size());
+    for (auto open = line.find('{'); open != std::string::npos; open = line.find('{', open)) {
+      const std::size_t length = line.find('}', open) - open - 1;
+      line.replace(open, length + 2, words_.at(line.substr(open + 1, length)));
+    }
+    words_[defined_] += defines ? line : line + '\n';
+    if (defines && !line.empty()) defined_.clear();
+  }
+
+  std::string_view names_;
+  /// The text itself has the empty name.
+  std::map<std::string, std::string> words_;
+  std::string defined_;
+};
+
+constexpr std::string_view kNeedsCommit =
+    "motion is not supported by the rules of 0.7; give `vplc upgrade --commit` first";
 
 }  // namespace
 
 bool is_motion_name(std::string_view key) {
-  return key.starts_with("MC_") || key.starts_with("SMC_") || key.starts_with(kAxisType);
+  return key.starts_with("MC_") || key.starts_with("SMC_") || key.starts_with(kAxisType) ||
+         key == "NCTOPLC_AXIS_REF" || key == "ST_AXISSTATUS" || key == "ST_MOVEOPTIONS" ||
+         key == "E_JOGMODE";
 }
 
-std::string motion_library(const syntax::Tree& user, const Dialect& dialect) {
+std::string motion_library(const syntax::Tree& user, const Dialect& dialect,
+                           std::span<const Tool> tools) {
+  const bool is_qualified = std::ranges::any_of(user.type_names, is_motion_library);
+  if (is_qualified && dialect.rules < Level::k0_8) throw InputError(std::string(kNeedsCommit));
   if (dialect.rules < Level::k0_8 || std::ranges::none_of(user.type_names, is_motion_name))
     return "";
   const auto own = declared_in(user);
-  const auto is_lacking = [&](const std::string& key) {
-    return is_motion_name(key) && !own.contains(key);
-  };
-  if (std::ranges::none_of(user.type_names, is_lacking)) return "";
-  std::string text;
-  for (const std::string_view part :
+  bool is_needed = false;
+  bool is_of_codesys = user.type_names.contains("SM3_BASIC");
+  for (const std::string& key : user.type_names) {
+    if (!is_motion_name(key) || own.contains(key)) continue;
+    is_needed = true;
+    is_of_codesys |= key.ends_with("_SM3");
+  }
+  if (!is_needed) return "";
+  // TwinCAT has the compiler of CODESYS, so only the type of their axes tells them apart.
+  const bool is_of_twincat = is_qualified || std::ranges::count(tools, Tool::codesys) > 0;
+  Expander library(is_of_codesys ? "codesys" : is_of_twincat ? "twincat" : "standard");
+  for (const std::string_view file :
        {motion::types_st, motion::profile_st, motion::coupling_st, motion::drive_st,
-        motion::axis_st, motion::blocks_st, motion::switches_st})
-    text += part;
-  return expanded(text);
+        motion::vendor_axes_st, motion::axis_st, motion::blocks_st, motion::switches_st,
+        motion::twincat_blocks_st})
+    library.add(file);
+  return library.text();
 }
 
 void fit_motion_library(syntax::Tree& library, const syntax::Tree& user, Diagnostics& diagnostics) {
@@ -87,7 +131,7 @@ void refuse_motion_type(syntax::Name name, Level rules) {
   throw CompileError{
       name.position,
       rules < Level::k0_8
-          ? "motion is not supported by the rules of 0.7; give `vplc upgrade --commit` first"
+          ? std::string(kNeedsCommit)
           : fmt::format("{} is not supported; docs/motion.md lists the motion blocks and types",
                         name.text),
       true};
@@ -95,13 +139,15 @@ void refuse_motion_type(syntax::Name name, Level rules) {
 
 void refuse_motion_value(syntax::Name name) {
   const std::string key = upper(name.text);
-  for (const std::string_view start : {"MCBLENDING", "MC_BLENDING"}) {
-    if (!key.starts_with(start)) continue;
-    throw CompileError{
-        name.position,
-        fmt::format("the buffer mode {} is not supported; abort the move, or buffer the next one",
-                    name.text),
-        true};
+  for (const std::string_view mode : {"LOW", "PREVIOUS", "NEXT", "HIGH"}) {
+    for (const std::string_view start : {"", "MC", "MC_"}) {
+      if (key != fmt::format("{}BLENDING{}", start, mode)) continue;
+      throw CompileError{
+          name.position,
+          fmt::format("the buffer mode {} is not supported; abort the move, or buffer the next one",
+                      name.text),
+          true};
+    }
   }
 }
 

@@ -1,6 +1,11 @@
 // The motion library, which is the Structured Text in the folder `motion`.
 //
-// A line `{define NAME} text` there makes each later `{NAME}` stand for that text.
+// One text serves the names of the standard, of TwinCAT and of CODESYS, by these words:
+//
+//   {twincat codesys} text   This line is only for those.
+//   {for twincat}            So are all lines from here to the next such word.
+//   {define NAME} text       Each later {NAME} stands for the text, or with none for the lines
+//                            up to {end}.
 #pragma once
 
 #include <span>
@@ -18,9 +23,15 @@ inline constexpr std::string_view kVirtualAxisType = "AXIS_REF_VIRTUAL";
 /// Whether a name in capitals looks like one of a motion library.
 bool is_motion_name(std::string_view key);
 
+/// Whether TwinCAT or CODESYS has its motion library under this name, which is in capitals.
+inline bool is_motion_library(std::string_view key) {
+  return key == "TC2_MC2" || key == "SM3_BASIC";
+}
+
 /// Empty unless the program names such a type without declaring it. So no program that compiles
 /// without this library is changed by it.
-std::string motion_library(const syntax::Tree& user, const Dialect& dialect);
+std::string motion_library(const syntax::Tree& user, const Dialect& dialect,
+                           std::span<const Tool> tools);
 
 /// Leaves out the blocks that the program does not name. Reports each of its own declarations that
 /// would hide a part of the rest.

@@ -5,6 +5,7 @@
 #include "st/front/sfc/units.hpp"
 #include "st/front/text/parser.hpp"
 #include "st/front/text/unsupported.hpp"
+#include "st/library/motion.hpp"
 #include "st/limits.hpp"
 
 namespace vplc::st::syntax {
@@ -258,7 +259,11 @@ TypeSpec Parser::parse_type() {
 Name Parser::parse_type_name() {
   if (peek().kind != TokenKind::name) fail_expecting("a type");
   if (at(".", 1)) {
-    if (!is_standard_library(peek().text)) fail_unsupported(peek().position, "LIBRARY.");
+    if (const std::string library = upper(peek().text); is_motion_library(library)) {
+      type_names_.insert(library);
+    } else if (!is_standard_library(library)) {
+      fail_unsupported(peek().position, "LIBRARY.");
+    }
     take();
     take();
   }

@@ -14,12 +14,14 @@ FUNCTION_BLOCK AXIS_REF
     AbsoluteEncoder : BOOL;
     PositionGain : LREAL := 10.0;
     VelocityScale : LREAL := 1.0;
+    {VENDOR_SETTINGS}
   END_VAR
   VAR_OUTPUT NON_RETAIN
     State : MC_AXIS_STATE;
     ErrorID : MC_ERROR;
     Powered, Homed : BOOL;
     SetPosition, SetVelocity, SetAcceleration, ActualPosition, ActualVelocity, Lag : LREAL;
+    {VENDOR_OUTPUTS}
   END_VAR
   VAR NON_RETAIN
     Drive : MC_DRIVE;
@@ -212,6 +214,7 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
     Show();
     IF Now.Kind <> MC__Kind#mc__None THEN Review(); END_IF;
+{twincat codesys} ReadStatus();
   END_METHOD
 
   // Takes the set values of this scan, unless they are wrong.
@@ -426,7 +429,7 @@ FUNCTION_BLOCK AXIS_REF
   METHOD Redefine : MC_ERROR
     VAR_INPUT Position : LREAL; END_VAR
     Configure();
-    IF NOT IS_VALID(Position) THEN
+    IF NOT (ABS(Position) < 1.0E100) THEN
       Redefine := MC_ERROR#mcErrorParameter;
     ELSIF Wiring <> MC__Wiring#mc__Virtual AND NOT IsHeard THEN
       Redefine := MC_ERROR#mcErrorNoDrive;
@@ -442,6 +445,7 @@ FUNCTION_BLOCK AXIS_REF
   // Until the axis moves, the program sees the very number that it gave, whatever was rounded.
   METHOD PRIVATE Land
     VAR_INPUT Position : LREAL; END_VAR
+    MC__Wrap(Position, Span);
     Landing := Position;
     LandingPhase := Phase;
     HasLanded := TRUE;
@@ -509,6 +513,14 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
   END_METHOD
 
+  METHOD Halt : UDINT
+    VAR Order : MC__Order; END_VAR
+    Order.Kind := MC__Kind#mc__Halt;
+    Order.Limits := Now.Limits;
+    Order.Limits.Velocity := 0.0;
+    Halt := Give(Order);
+  END_METHOD
+
   METHOD FateOf : MC__Ending
     VAR_INPUT Id : UDINT; END_VAR
     IF Id = Now.Id THEN
@@ -539,6 +551,7 @@ FUNCTION_BLOCK AXIS_REF
     IF Given.Deceleration = 0.0 THEN Given.Deceleration := Deceleration; END_IF;
     IF Given.Deceleration = 0.0 AND IsStop THEN Given.Deceleration := Now.Limits.Deceleration; END_IF;
     IF Given.Jerk = 0.0 THEN Given.Jerk := Jerk; END_IF;
+{codesys} IF eRampType = SMC_RAMPTYPE#trapez THEN Given.Jerk := 0.0; END_IF;
     Order.Limits := Given;
     IF Wiring = MC__Wiring#mc__Encoder THEN
       Examine := MC_ERROR#mcErrorNotWired;
@@ -629,7 +642,8 @@ FUNCTION_BLOCK AXIS_REF
     CASE Direction OF
       MC_DIRECTION#mcPositiveDirection: SignOf := 1.0;
       MC_DIRECTION#mcNegativeDirection: SignOf := -1.0;
-      MC_DIRECTION#mcCurrentDirection: SignOf := SEL(WentBackwards, 1.0, -1.0);
+{standard twincat} MC_DIRECTION#mcCurrentDirection: SignOf := SEL(WentBackwards, 1.0, -1.0);
+{codesys} MC_DIRECTION#mcCurrentDirection: SignOf := SEL(SetVelocity < 0.0, 1.0, -1.0);
     END_CASE;
   END_METHOD
 
@@ -646,7 +660,9 @@ FUNCTION_BLOCK AXIS_REF
     Former := FormerJerk();
     Distance := Order.Target;
     IF NOT Order.IsRelative THEN Distance := Shortest(Order.Target - (Phase + Shift)); END_IF;
-    IF NOT Order.IsRelative AND Span > 0.0 THEN
+    IF Order.IsUnwrapped AND Span > 0.0 THEN
+      Distance := Order.Target - Unwrapped();
+    ELSIF NOT Order.IsRelative AND Span > 0.0 THEN
       Sign := SignOf(Order.Direction);
       IF Order.Target < 0.0 OR Order.Target >= Span
          OR (Sign = 0.0 AND Order.Direction <> MC_DIRECTION#mcShortestWay) THEN
@@ -805,6 +821,8 @@ FUNCTION_BLOCK AXIS_REF
     IF IsCam AND HasRamp THEN Path.Move(Gap); ELSE Path.Reach(0.0); END_IF;
     Adopt(Order, MC_AXIS_STATE#mcSynchronizedMotion);
   END_METHOD
+
+  {VENDOR_METHODS}
 
   // After the tasks.
 

@@ -1,8 +1,15 @@
 // The blocks of PLCopen's Motion Control, part 1, that command axes.
 
-{define ERRORS} Error : BOOL; ErrorID : WORD;
+{standard}{define ERRORS} Error : BOOL; ErrorID : WORD;
+{twincat}{define ERRORS} Error : BOOL; ErrorID : UDINT;
+{codesys}{define ERRORS} Error : BOOL; ErrorID : SMC_ERROR;
+{standard codesys}{define OPTIONS} (* None. *)
+{twincat}{define OPTIONS} Options : ST_MoveOptions;
+// Whether a block's work is over once its axis is in velocity or in gear.
+{standard codesys}{define ENDS} FALSE
+{twincat}{define ENDS} TRUE
 {define FAILS} Error := Job.Cause <> MC_ERROR#mcNoError; ErrorID := Job.Cause;
-{define BUFFER} BufferMode : MC_BUFFER_MODE;
+{define BUFFER} BufferMode : MC_BUFFER_MODE; {OPTIONS}
 {define RAMPS} Acceleration, Deceleration, Jerk : LREAL;
 {define OUTCOME} Busy, Active, CommandAborted : BOOL; {ERRORS}
 {define LOCALS} VAR Job : MC__Job; END_VAR VAR_TEMP Order : MC__Order; END_VAR
@@ -22,6 +29,7 @@ FUNCTION_BLOCK MC__Job
   METHOD Begins : BOOL
     VAR_INPUT Execute : BOOL; END_VAR
     Begins := Execute AND NOT WasOn;
+{twincat} Begins := Begins AND NOT Busy;
     WasOn := Execute;
     IF Begins OR NOT Execute THEN
       Done := FALSE;
@@ -35,6 +43,12 @@ FUNCTION_BLOCK MC__Job
   METHOD Give
     VAR_IN_OUT Axis : AXIS_REF; Order : MC__Order; END_VAR
     Id := Axis.Give(Order);
+  END_METHOD
+
+  // Ends the axis's present motion with the ramp that it was given.
+  METHOD Halt
+    VAR_IN_OUT Axis : AXIS_REF; END_VAR
+    Id := Axis.Halt();
   END_METHOD
 
   METHOD Conclude
@@ -71,16 +85,28 @@ END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_Power
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
-  VAR_INPUT Enable : BOOL; EnablePositive, EnableNegative : BOOL := TRUE; END_VAR
-  VAR_OUTPUT Status, Valid : BOOL; {ERRORS} END_VAR
+{standard} VAR_INPUT Enable : BOOL; EnablePositive, EnableNegative : BOOL := TRUE; END_VAR
+{twincat} VAR_INPUT Enable, Enable_Positive, Enable_Negative : BOOL; Override : LREAL := 100.0; END_VAR
+{codesys} VAR_INPUT Enable, bRegulatorOn, bDriveStart : BOOL; END_VAR
+{standard} VAR_OUTPUT Status, Valid : BOOL; {ERRORS} END_VAR
+{twincat} VAR_OUTPUT Status, Busy, Active : BOOL; {ERRORS} END_VAR
+{codesys} VAR_OUTPUT Status, bRegulatorRealState, bDriveStartRealState, Busy : BOOL; {ERRORS} END_VAR
+{twincat} VAR NON_RETAIN Applied : LREAL := 100.0; END_VAR
   VAR_TEMP Cause : MC_ERROR; END_VAR
-  Axis.Power(Enable, EnablePositive, EnableNegative);
+{standard} Axis.Power(Enable, EnablePositive, EnableNegative);
+{twincat} Axis.Power(Enable, Enable_Positive, Enable_Negative);
+{twincat} IF Override <> Applied THEN Cause := Axis.Slow(Override / 100.0); END_IF;
+{twincat} IF Cause = MC_ERROR#mcNoError THEN Applied := Override; END_IF;
+{codesys} IF Enable THEN Axis.Power(bRegulatorOn AND bDriveStart, TRUE, TRUE); END_IF;
   Status := Axis.Powered;
   IF Enable AND NOT Status THEN Cause := Axis.ErrorID; END_IF;
   IF Enable AND Axis.Wiring = MC__Wiring#mc__Encoder THEN Cause := MC_ERROR#mcErrorNotWired; END_IF;
   Error := Cause <> MC_ERROR#mcNoError;
   ErrorID := Cause;
-  Valid := Enable AND NOT Error;
+{standard} Valid := Enable AND NOT Error;
+{twincat codesys} Busy := Enable AND NOT Error;
+{twincat} Active := Busy;
+{codesys} bRegulatorRealState := Status; bDriveStartRealState := Status;
 END_FUNCTION_BLOCK
 
 // It is done once the axis can take an order again, if that has power to come back.
@@ -114,7 +140,14 @@ END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_Home
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
-  VAR_INPUT Execute : BOOL; Position : LREAL; HomingMode : MC_HOMING_MODE; {BUFFER} END_VAR
+  VAR_INPUT
+    Execute : BOOL;
+{standard codesys} Position : LREAL;
+    // TwinCAT's default is a setting that vplc lacks, so this one is refused.
+{twincat} Position : LREAL := 1.0E300;
+    HomingMode : MC_HOMING_MODE;
+    BufferMode : MC_BUFFER_MODE;
+  END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
   {LOCALS}
   IF NOT Job.Begins(Execute) THEN
@@ -134,7 +167,7 @@ END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_Stop
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
-  VAR_INPUT Execute : BOOL; Deceleration, Jerk : LREAL; END_VAR
+  VAR_INPUT Execute : BOOL; Deceleration, Jerk : LREAL; {OPTIONS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
   VAR Holds : BOOL; END_VAR
   {LOCALS}
@@ -151,6 +184,7 @@ FUNCTION_BLOCK MC_Stop
   END_IF;
   Done := Job.Done;
   {SHOWS}
+{twincat} Busy := Busy OR (Holds AND Done AND Axis.State = MC_AXIS_STATE#mcStopping); Active := Busy;
 END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_Halt
@@ -174,7 +208,7 @@ FUNCTION_BLOCK MC_MoveAbsolute
   VAR_INPUT
     Execute : BOOL;
     Position, Velocity, {RAMPS}
-    Direction : MC_DIRECTION := MC_DIRECTION#mcShortestWay;
+{standard codesys} Direction : MC_DIRECTION := MC_DIRECTION#mcShortestWay;
     {BUFFER}
   END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
@@ -182,7 +216,8 @@ FUNCTION_BLOCK MC_MoveAbsolute
   IF Job.Begins(Execute) THEN
     Order.Kind := MC__Kind#mc__Move;
     Order.Target := Position;
-    Order.Direction := Direction;
+{standard codesys} Order.Direction := Direction;
+{twincat} Order.IsUnwrapped := TRUE;
     Order.Limits.Velocity := Velocity;
     {LIMITS}
     Job.Give(Axis, Order);
@@ -215,7 +250,8 @@ FUNCTION_BLOCK MC_MoveVelocity
   VAR_INPUT
     Execute : BOOL;
     Velocity, {RAMPS}
-    Direction : MC_DIRECTION := MC_DIRECTION#mcPositiveDirection;
+{standard twincat} Direction : MC_DIRECTION := MC_DIRECTION#mcPositiveDirection;
+{codesys} Direction : MC_DIRECTION := MC_DIRECTION#mcCurrentDirection;
     {BUFFER}
   END_VAR
   VAR_OUTPUT InVelocity, {OUTCOME} END_VAR
@@ -224,15 +260,17 @@ FUNCTION_BLOCK MC_MoveVelocity
     Order.Kind := MC__Kind#mc__Turn;
     Order.Target := SEL(Velocity < 0.0, 1.0, -1.0);
     Order.Direction := Direction;
-    Order.Limits.Velocity := ABS(Velocity);
+{standard} Order.Limits.Velocity := ABS(Velocity);
+{twincat codesys} Order.Limits.Velocity := Velocity;
     {LIMITS}
     Job.Give(Axis, Order);
   END_IF;
-  Job.Follow(Axis, FALSE);
-  InVelocity := Job.Reached;
+  Job.Follow(Axis, {ENDS});
+  InVelocity := Job.Reached OR Job.Done;
   {SHOWS}
 END_FUNCTION_BLOCK
 
+{for standard codesys}
 // It moves while exactly one of its two inputs is TRUE. An end by error or by another block needs
 // a new press.
 FUNCTION_BLOCK MC_Jog
@@ -254,26 +292,27 @@ FUNCTION_BLOCK MC_Jog
     Job.Give(Axis, Order);
     IF Axis.Now.Id = Job.Id THEN Moving := Job.Id; END_IF;
   END_IF;
-  // Also if a change of direction was refused. The ramp is that of the jog, which was accepted.
+  // Also if a change of direction was refused.
   IF Moving <> 0 AND Axis.Now.Id = Moving AND (Sign = 0.0 OR Job.Id <> Moving) THEN
-    Order.Kind := MC__Kind#mc__Halt;
-    Order.Limits := Axis.Now.Limits;
-    Order.Limits.Velocity := 0.0;
-    IF Sign = 0.0 THEN Job.Give(Axis, Order); ELSE Axis.Give(Order); END_IF;
+    IF Sign = 0.0 THEN Job.Halt(Axis); ELSE Axis.Halt(); END_IF;
   END_IF;
   Held := Sign;
   Job.Follow(Axis, FALSE);
   Done := Job.Done;
   {SHOWS}
 END_FUNCTION_BLOCK
+{for standard twincat codesys}
+
+{standard}{define RELATIVE} Relative
+{twincat codesys}{define RELATIVE} Mode
 
 FUNCTION_BLOCK MC_SetPosition
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
-  VAR_INPUT Execute : BOOL; Position : LREAL; Relative : BOOL; END_VAR
+  VAR_INPUT Execute : BOOL; Position : LREAL; {RELATIVE} : BOOL; END_VAR
   VAR_OUTPUT Done, Busy : BOOL; {ERRORS} END_VAR
   VAR Job : MC__Job; END_VAR
   IF Job.Begins(Execute) THEN
-    Job.Conclude(Axis.Redefine(SEL(Relative, Position, Axis.Unwrapped() + Position)));
+    Job.Conclude(Axis.Redefine(SEL({RELATIVE}, Position, Axis.Unwrapped() + Position)));
   END_IF;
   Done := Job.Done;
   {FAILS}
@@ -302,7 +341,9 @@ FUNCTION_BLOCK MC_ReadStatus
     ErrorStop, Disabled, Stopping, Homing, Standstill : BOOL;
     DiscreteMotion, ContinuousMotion, SynchronizedMotion : BOOL;
     ConstantVelocity, Accelerating, Decelerating : BOOL;
+{twincat} Status : ST_AxisStatus;
   END_VAR
+{twincat} IF Enable THEN Axis.ReadStatus(); Status := Axis.Status; END_IF;
   {READS}
   ErrorStop := Enable AND Axis.State = MC_AXIS_STATE#mcErrorStop;
   Disabled := Enable AND Axis.State = MC_AXIS_STATE#mcDisabled;
@@ -319,36 +360,43 @@ END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_ReadAxisError
   {READER}
-  VAR_OUTPUT {VALID} AxisErrorID : WORD; END_VAR
+{standard} VAR_OUTPUT {VALID} AxisErrorID : WORD; END_VAR
+{twincat codesys} VAR_OUTPUT {VALID} AxisErrorID : DWORD; END_VAR
   {READS}
   AxisErrorID := SEL(Enable, MC_ERROR#mcNoError, Axis.ErrorID);
 END_FUNCTION_BLOCK
 
 // A drive that is silent has no actual values.
-{define MEASURES} Error := Enable AND Axis.Wiring <> MC__Wiring#mc__Virtual AND NOT Axis.IsHeard;
-{define MEASURES} {MEASURES} ErrorID := SEL(Error, MC_ERROR#mcNoError, MC_ERROR#mcErrorNoDrive);
-{define MEASURES} {MEASURES} Valid := Enable AND NOT Error; Busy := Enable;
+{define MEASURES}
+  Error := Enable AND Axis.Wiring <> MC__Wiring#mc__Virtual AND NOT Axis.IsHeard;
+  ErrorID := SEL(Error, MC_ERROR#mcNoError, MC_ERROR#mcErrorNoDrive);
+  Valid := Enable AND NOT Error; Busy := Enable;
+{end}
 
 FUNCTION_BLOCK MC_ReadActualPosition
   {READER}
   VAR_OUTPUT {VALID} Position : LREAL; END_VAR
   {MEASURES}
-  IF Valid THEN Position := Axis.ActualPosition; END_IF;
+{standard codesys} IF Valid THEN Position := Axis.ActualPosition; END_IF;
+{twincat} IF Valid THEN Position := Axis.Unwrapped() - Axis.Lag; END_IF;
 END_FUNCTION_BLOCK
+
+{standard codesys}{define VELOCITY} Velocity
+{twincat}{define VELOCITY} ActualVelocity
 
 FUNCTION_BLOCK MC_ReadActualVelocity
   {READER}
-  VAR_OUTPUT {VALID} Velocity : LREAL; END_VAR
+  VAR_OUTPUT {VALID} {VELOCITY} : LREAL; END_VAR
   {MEASURES}
-  IF Valid THEN Velocity := Axis.ActualVelocity; END_IF;
+  IF Valid THEN {VELOCITY} := Axis.ActualVelocity; END_IF;
 END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK MC_GearIn
   VAR_IN_OUT Master, Slave : AXIS_REF; END_VAR
   VAR_INPUT
     Execute : BOOL;
-    RatioNumerator : DINT := 1;
-    RatioDenominator : UDINT := 1;
+{standard codesys} RatioNumerator : DINT := 1; RatioDenominator : UDINT := 1;
+{twincat} RatioNumerator : LREAL := 1.0; RatioDenominator : UINT := 1;
     {RAMPS}
     {BUFFER}
   END_VAR
@@ -362,16 +410,18 @@ FUNCTION_BLOCK MC_GearIn
     {LIMITS}
     Job.Give(Slave, Order);
   END_IF;
-  Job.Follow(Slave, FALSE);
-  InGear := Job.Reached;
+  Job.Follow(Slave, {ENDS});
+  InGear := Job.Reached OR Job.Done;
   {SHOWS}
 END_FUNCTION_BLOCK
 
-{define UNCOUPLES} VAR_IN_OUT Slave : AXIS_REF; END_VAR VAR_INPUT Execute : BOOL; END_VAR
-{define UNCOUPLES} {UNCOUPLES} VAR_OUTPUT Done, Busy : BOOL; {ERRORS} END_VAR {LOCALS}
-{define UNCOUPLES} {UNCOUPLES} Order.Kind := MC__Kind#mc__Coast;
-{define UNCOUPLES} {UNCOUPLES} IF Job.Begins(Execute) THEN Job.Give(Slave, Order); END_IF;
-{define UNCOUPLES} {UNCOUPLES} Job.Follow(Slave, TRUE); Done := Job.Done; {FAILS}
+{define UNCOUPLES}
+  VAR_IN_OUT Slave : AXIS_REF; END_VAR VAR_INPUT Execute : BOOL; END_VAR
+  VAR_OUTPUT Done, Busy : BOOL; {ERRORS} END_VAR {LOCALS}
+  Order.Kind := MC__Kind#mc__Coast;
+  IF Job.Begins(Execute) THEN Job.Give(Slave, Order); END_IF;
+  Job.Follow(Slave, TRUE); Done := Job.Done; {FAILS}
+{end}
 
 FUNCTION_BLOCK MC_GearOut
   {UNCOUPLES}

@@ -1,6 +1,7 @@
 // The types of the motion library. See motion.hpp for the words in braces.
 
 TYPE MC_ERROR : WORD (
+{codesys} SMC_NO_ERROR := 0,
   mcNoError := 0,
   // These refuse one command.
   mcErrorDisabled := 16#7001, mcErrorInErrorStop, mcErrorStopping, mcErrorWrongState,
@@ -13,19 +14,34 @@ TYPE MC_ERROR : WORD (
 END_TYPE
 
 TYPE MC_AXIS_STATE : (
-  mcDisabled, mcErrorStop, mcStopping, mcStandstill, mcDiscreteMotion, mcContinuousMotion,
+{codesys} power_off, errorstop, stopping, standstill, discrete_motion, continuous_motion,
+{codesys} synchronized_motion, homing,
+  mcDisabled := 0, mcErrorStop, mcStopping, mcStandstill, mcDiscreteMotion, mcContinuousMotion,
   mcSynchronizedMotion, mcHoming);
 END_TYPE
 
 TYPE MC_DIRECTION : (
-  mcPositiveDirection := 1, mcShortestWay, mcNegativeDirection, mcCurrentDirection);
+{twincat} MC_Positive_Direction := 1, MC_Shortest_Way, MC_Negative_Direction, MC_Current_Direction,
+{codesys} shortest := 0, positive, current, negative := -1,
+{codesys} mcShortestWay := 0, mcPositiveDirection, mcCurrentDirection, mcNegativeDirection := -1);
+{standard twincat} mcPositiveDirection := 1, mcShortestWay, mcNegativeDirection, mcCurrentDirection);
 END_TYPE
 
-TYPE MC_BUFFER_MODE : (mcAborting, mcBuffered); END_TYPE
+TYPE MC_BUFFER_MODE : (
+{twincat} MC_Aborting, MC_Buffered,
+{codesys} Aborting, Buffered,
+  mcAborting := 0, mcBuffered);
+END_TYPE
 
-TYPE MC_HOMING_MODE : (mcDefaultHoming, mcDirect, mcForceCalibration, mcResetCalibration); END_TYPE
+TYPE MC_HOMING_MODE : (
+{twincat} MC_DefaultHoming, MC_Direct, MC_ForceCalibration, MC_ResetCalibration,
+  mcDefaultHoming := 0, mcDirect, mcForceCalibration, mcResetCalibration);
+END_TYPE
 
-TYPE MC_START_MODE : (mcAbsolute, mcRelative, mcRampIn); END_TYPE
+TYPE MC_START_MODE : (
+{codesys} absolute, relative, ramp_in,
+  mcAbsolute := 0, mcRelative, mcRampIn);
+END_TYPE
 
 TYPE MC_CAM_CURVE : (mcQuintic, mcCubic, mcLine); END_TYPE
 
@@ -69,6 +85,8 @@ TYPE MC__Order : STRUCT
   // A position, a distance, or the offset of a cam's slave.
   Target : LREAL;
   IsRelative : BOOL;
+  // The position counts all the turns of a modulo axis.
+  IsUnwrapped : BOOL;
   Direction : MC_DIRECTION;
   MoreTurns : LINT;
   // The slave goes so far while the master goes so far. For a cam they are its two scalings.
