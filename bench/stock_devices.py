@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""What stock devices see of the hosts that drive them, and what that costs. It needs root.
+"""What other people's Modbus devices see of the hosts that drive them. It needs root.
 
 `faults` strikes the primary at random phases, and judges by the logs of a pymodbus and a libmodbus
 device. `cables` gives those two addresses, and unplugs each in turn. `losses` has the primary lose
-a share of its packets. `load` gives one host many devices, and measures its CPU time.
-`takeovers` drains and kills it.
+a share of its packets. For many devices, or their cost, drill a plant from
+`vplc generate --io modbus`.
 """
 
 import argparse
@@ -24,7 +24,6 @@ rig = importlib.import_module("stock_line")
 FAULTS = ("dead", "frozen", "frozen_in_a_write", "cut_from_hosts", "cut_from_devices", "drained")
 CABLE_FAULTS = ("first_cable_out", "second_cable_out")
 LOSSES = ("hard_of_hearing", "hardly_heard", "losing_answers", "losing_requests")
-DEVICES_PER_CONTROLLER = 15
 Log = list[dict[str, Any]]
 
 
@@ -74,86 +73,14 @@ def inject_faults(line: Any, options: argparse.Namespace) -> bool:
     return is_sound
 
 
-def cpu_seconds(pid: int) -> dict[str, float]:
-    """By the kind of thread."""
-    spent: dict[str, float] = {}
-    for task in pathlib.Path(f"/proc/{pid}/task").iterdir():
-        kind = (task / "comm").read_text().strip().split("-")[0]
-        spent[kind] = spent.get(kind, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
-    return spent
-
-
-def start_many(line: Any, options: argparse.Namespace) -> None:
-    text = ""
-    for number in range(options.count):
-        place = number % options.per_controller
-        if place == 0:
-            text += (f'[[controller]]\nname = "line{number}"\nprogram = "line.st"\n'
-                     f'period = "{line.period_ms}ms"\nwatchdog = "{line.watchdog_ms}ms"\n'
-                     f"hosts = {list(rig.HOSTS)}\n")
-        text += rig.device_table(f"d{place}", place, port=rig.FIRST_PORT + 1 + number)
-    line.describe_controllers = lambda: text
-    line.spare_ports = options.count
-    line.setUp()
-    time.sleep(3)
-
-
-def take_many_over(line: Any, options: argparse.Namespace) -> bool:
-    # Real devices do not wait for each other.
-    line.ports_per_server = DEVICES_PER_CONTROLLER
-    start_many(line, options)
-    period = line.period_ms / 1000
-    spans = []
-    for name in ("dead", "drained", "dead"):
-        line.wait_until_whole()
-        for controller in line.controllers:
-            line.primary_of(controller, seat=0)
-        time.sleep(50 * period)
-        start = time.monotonic()
-        with getattr(line, name)("host1"):
-            time.sleep(40 * period)
-            spans += [("none", start - 40 * period, start), (name, start, time.monotonic())]
-    for process in line.hosts.values():
-        process.kill()
-    logs: dict[int, Log] = {}
-    for event in line.logs["valves"]():
-        logs.setdefault(event["port"], []).append(event)
-    print("fault    median gap  longest")
-    for name, start, end in spans:
-        gaps = [longest_gap(log, start, end) / period for log in logs.values()]
-        print(f"{name:8} {statistics.median(gaps):10.2f}  {max(gaps):7.2f}")
-    found = [kind for log in logs.values() for kind, *_ in rig.disorder_in(log)]
-    print(f"{len(found)} out of order or safe", *set(found), sep=": ")
-    return not found
-
-
-def apply_load(line: Any, options: argparse.Namespace) -> bool:
-    start_many(line, options)
-    start, before = time.monotonic(), [cpu_seconds(each.pid) for each in line.hosts.values()]
-    time.sleep(options.seconds)
-    end, after = time.monotonic(), [cpu_seconds(each.pid) for each in line.hosts.values()]
-    writes = sum(start <= each["time"] < end for each in line.logs["valves"]())
-    due = options.count * (end - start) * 1000 / line.period_ms
-    print(f"{options.count} devices saw {writes / due:.1%} of the periods")
-    for host, old, new in zip(line.hosts, before, after):
-        lane, device = (new[kind] - old[kind] for kind in ("lane", "device"))
-        print(f"{host}: lanes {lane / (end - start):.1%} of a core, devices "
-              f"{device / (end - start):.1%}, or {device / writes * 1e6:.1f} us an exchange")
-    return True
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    measures = {"faults": inject_faults, "cables": inject_faults, "losses": inject_faults,
-                "load": apply_load, "takeovers": take_many_over}
-    parser.add_argument("what", choices=measures)
-    parser.add_argument("count", type=int, help="of faults or devices")
+    parser.add_argument("what", choices=("faults", "cables", "losses"))
+    parser.add_argument("count", type=int, help="of faults")
     parser.add_argument("--only", choices=FAULTS + LOSSES, action="append", help="of the faults")
     parser.add_argument("--period-ms", type=int, default=10)
     parser.add_argument("--watchdog-periods", type=int, default=6)
-    parser.add_argument("--per-controller", type=int, default=DEVICES_PER_CONTROLLER,
-                        help="devices")
-    parser.add_argument("--seconds", type=float, default=10, help="of load, or of each loss")
+    parser.add_argument("--seconds", type=float, default=10, help="of each loss")
     parser.add_argument("--loss-percent", type=int, default=80)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
@@ -163,7 +90,7 @@ def main() -> int:
     line.period_ms, line.loss_percent = options.period_ms, options.loss_percent
     line.watchdog_ms = options.watchdog_periods * options.period_ms
     try:
-        return 0 if measures[options.what](line, options) else 1
+        return 0 if inject_faults(line, options) else 1
     finally:
         line.doCleanups()
 

@@ -1,4 +1,7 @@
 #include "cli/command.hpp"
+#include "deploy/agent/own_description.hpp"
+#include "deploy/archive/archive.hpp"
+#include "deploy/archive/watch.hpp"
 #include "lab/devices/simulator.hpp"
 #include "os/stop_signals.hpp"
 
@@ -7,16 +10,22 @@ namespace {
 
 std::string plant_file;
 std::string record_folder;
-std::string gauges_file;
+std::string board_file;
+std::string revisions_folder;
 std::string cpus;
-bool spin = false;
+
+plant::Plant plant_in_effect() {
+  const plant::Plant local = deploy::with_archive(
+      deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder);
+  const deploy::Watch watch(local);
+  return deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
+}
 
 int run() {
   const os::Descriptor stop = os::catch_stop_signals();
   devices::play(
-      plant::load(plant_file),
-      {record_folder, gauges_file, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus), spin},
-      stop);
+      plant_in_effect(),
+      {record_folder, board_file, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus)}, stop);
   return kDone;
 }
 
@@ -26,9 +35,9 @@ const Registration kDevices({
     {
         plant_argument(plant_file),
         {"--record", &record_folder, "Hand every device's event to a recorder through this folder"},
-        {"--gauges", &gauges_file, "Keep counts in this file, which `vplc up` or a drill has made"},
+        {"--board", &board_file, "Share counts and power switches with a drill through this file"},
+        {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
-        {"--poll", &spin, "With --cpus: spin instead of sleeping"},
     },
     run,
 });

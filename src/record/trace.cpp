@@ -124,7 +124,9 @@ class Tracer {
     }
   }
   void operator()(const WentSafe& event) {
-    print(event.coupler, event.time, "safe", coupler(event.coupler).safe_outputs);
+    const ByteView safe = coupler(event.coupler).safe_outputs;
+    if (has_own_word_ && !std::exchange(rows_[event.coupler].is_driven, false)) return;
+    print(event.coupler, event.time, "safe", safe);
   }
   void operator()(const Powered& event) {
     print(event.coupler, event.time, event.on ? "power_on" : "power_off",

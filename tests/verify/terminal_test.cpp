@@ -238,6 +238,12 @@ TEST_F(Terminals, SafeValuesWhileTheProgramRunsAreOneTripHoweverOftenTheyCome) {
   expect_trips(1);
 }
 
+TEST_F(Terminals, ALossOfPowerIsNoTrip) {
+  batch_.went_safe(0, SafeCause::power_off, now_ + 6ms);
+  flush();
+  expect_trips(0);
+}
+
 TEST_F(Terminals, AHaltIsNoTrip) {
   turn({.runs = false});
   expect_trips(0);

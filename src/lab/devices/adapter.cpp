@@ -325,6 +325,11 @@ void Adapter::watch(Instant heard_until) {
   connection_.reset();
 }
 
+void Adapter::lose_power(Instant now) {
+  connection_.reset();
+  machine_.fall_back(map_.coupler, coupler::SafeCause::power_off, now);
+}
+
 void Adapter::consume(std::uint32_t sender, ByteView packet, Instant arrived) {
   watch(arrived);
   const auto head = take<PacketHead>(packet);

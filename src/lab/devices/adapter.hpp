@@ -20,6 +20,7 @@ class Adapter final : public Device {
   bool answer(Client& client, ByteView request, Instant arrived, Instant now,
               Bytes& reply) override;
   void watch(Instant heard_until) override;
+  void lose_power(Instant now) override;
 
   /// Takes a packet of outputs, or ignores it.
   void consume(std::uint32_t sender, ByteView packet, Instant arrived);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
+
+#include "lab/devices/board.hpp"
 #include "lab/devices/connections.hpp"
-#include "lab/devices/gauges.hpp"
 #include "lab/devices/packets.hpp"
 
 namespace vplc::devices {
@@ -9,28 +11,35 @@ namespace vplc::devices {
 /// The devices and machines of some controllers, which one thread plays.
 class Cabinet {
  public:
-  /// All three must outlive it. `sink` may be null. Throws std::system_error.
+  /// All three must outlive it. The last two may be null. Throws std::system_error.
   Cabinet(const std::vector<const plant::Controller*>& controllers, record::Sink* sink,
-          Gauges& gauges);
+          const Board* board);
 
-  /// Serves all that is due. If it `waits`, it first sleeps until something is, for 50 ms at most.
-  void step(bool waits);
+  /// Sleeps until something is due, for 50 ms at most, and serves it.
+  void step();
   /// Ends the record.
   void finish();
 
  private:
+  struct Station {
+    Machine machine;
+    /// By number. Null for one that has been removed.
+    std::vector<std::unique_ptr<Device>> devices;
+    std::uint64_t switched_off = 0;
+  };
+
+  void follow_switches(Station& station, Instant now);
   void take_stock(Instant heard_until, Instant now);
 
   record::Sink* sink_;
-  Gauges& gauges_;
-  std::deque<Machine> machines_;
-  std::vector<std::unique_ptr<Device>> devices_;
+  const Board* board_;
+  std::deque<Station> stations_;
   Connections connections_;
   Packets packets_;
   /// To be later than this is a stall.
   Duration patience_ = Duration::max();
   Instant stock_due_;
-  /// What `gauges_` has of this cabinet.
+  /// What the gauges have of this cabinet.
   std::uint64_t exchanges_ = 0;
   std::uint64_t dropped_ = 0;
 };

@@ -35,7 +35,11 @@ void Connections::add(Device& device, Address address) {
   os::checked(bind(own.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), what);
   os::checked(listen(own.get(), SOMAXCONN), what);
   watch(listener.own);
-  events_.resize(listeners_.size() * (1 + kMostConnections));
+  events_.resize(std::max(events_.size(), listeners_.size() * (1 + kMostConnections)));
+}
+
+void Connections::remove(const Device& device) {
+  listeners_.remove_if([&](const Listener& each) { return each.device == &device; });
 }
 
 Instant Connections::wait(Instant deadline) {

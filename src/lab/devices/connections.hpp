@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include <deque>
 #include <list>
 
 #include "lab/devices/device.hpp"
@@ -15,8 +14,10 @@ class Connections {
  public:
   Connections();
 
-  /// `device` must outlive this. Throws std::system_error.
+  /// `device` must outlive this, or be removed. Throws std::system_error.
   void add(Device& device, Address address);
+  /// Closes all its sockets. Not between `wait` and `send`.
+  void remove(const Device& device);
 
   /// Returns when a socket has something, or at `deadline`. Gives a time until which `answer` will
   /// have seen all requests.
@@ -49,7 +50,7 @@ class Connections {
 
   os::Descriptor poller_;
   os::CalendarOffset calendar_;
-  std::deque<Listener> listeners_;
+  std::list<Listener> listeners_;
   std::vector<epoll_event> events_;
   std::size_t ready_ = 0;
   /// Those of the present round that have been read, and that have a new connection.

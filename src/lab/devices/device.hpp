@@ -25,6 +25,8 @@ class Device {
                       Bytes& reply) = 0;
   /// It has been given all that arrived until then, so its watchdog may expire.
   virtual void watch(Instant heard_until) = 0;
+  /// Its outputs go safe, and it forgets all.
+  virtual void lose_power(Instant now) = 0;
 };
 
 }  // namespace vplc::devices

@@ -128,6 +128,11 @@ bool ModbusUnit::write(std::uint16_t first, ByteView values, Instant arrived) {
   return true;
 }
 
+void ModbusUnit::lose_power(Instant now) {
+  expiry_ = kNever;
+  machine_.fall_back(map_.coupler, coupler::SafeCause::power_off, now);
+}
+
 void ModbusUnit::watch(Instant heard_until) {
   if (heard_until <= expiry_) return;
   machine_.fall_back(map_.coupler, coupler::SafeCause::watchdog, std::exchange(expiry_, kNever));

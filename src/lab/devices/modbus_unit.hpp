@@ -20,6 +20,7 @@ class ModbusUnit final : public Device {
   bool answer(Client& client, ByteView request, Instant arrived, Instant now,
               Bytes& reply) override;
   void watch(Instant heard_until) override;
+  void lose_power(Instant now) override;
 
  private:
   /// Appends what follows the function's code in the answer, or gives an exception's code.

@@ -15,6 +15,7 @@
 #include "os/stop_signals.hpp"
 #include "os/thread.hpp"
 #include "plant/description/simulated_devices.hpp"
+#include "plant/placement/costs.hpp"
 #include "record/names.hpp"
 #include "record/ring.hpp"
 
@@ -26,9 +27,10 @@ using namespace std::chrono_literals;
 /// Above the hosts, since real devices share no CPU with them.
 constexpr int kPriority = 70;
 /// journal/device-simulator.md has the measurements.
-constexpr Duration kCostOfAdapter = 5us;
-constexpr Duration kCostOfModbusUnit = 30us;
-constexpr double kLoadOfThread = 0.5;
+constexpr double kSecondsPerAdapterExchange = 5e-6;
+constexpr double kSecondsPerModbusRequest = 10e-6;
+/// With a virtual switch a thread has three times the work, and it must catch up after a stall.
+constexpr double kLoadOfThread = 0.1;
 constexpr Duration kLookEvery = 10ms;
 /// A thread's ring has room for about two seconds, at this size for each core of its load.
 constexpr double kRingBytesPerCore = 128 << 20;
@@ -61,7 +63,7 @@ std::vector<Share> share_out(const plant::Plant& plant, const os::CpuList& cpus)
 
 class Crew {
  public:
-  Crew(const Options& options, Gauges& gauges) : options_(options), gauges_(gauges) {}
+  Crew(const Options& options, const Board* board) : options_(options), board_(board) {}
   Crew(const Crew&) = delete;
   ~Crew() { is_stopping_ = true; }
 
@@ -86,21 +88,17 @@ class Crew {
       ring.emplace(options_.ring_folder, source_,
                    static_cast<std::size_t>(kLeastRingBytes + share.load * kRingBytesPerCore));
     }
-    Cabinet cabinet(share.controllers, ring ? &*ring : nullptr, gauges_);
+    Cabinet cabinet(share.controllers, ring ? &*ring : nullptr, board_);
     os::ThreadSetup setup{fmt::format("cabinet-{}", number), {}, kPriority};
     if (!options_.cpus.empty()) setup.cpus = {options_.cpus[number]};
-    const bool spins = options_.poll && !setup.cpus.empty();
-    os::set_up_thread(spins ? os::spinning_thread(setup.name, setup.cpus.front()) : setup);
+    os::set_up_thread(setup);
     ++ready_;
-    while (!is_stopping_) {
-      cabinet.step(!spins);
-      if (spins) os::pass_turn();
-    }
+    while (!is_stopping_) cabinet.step();
     cabinet.finish();
   }
 
   const Options& options_;
-  Gauges& gauges_;
+  const Board* board_;
   record::Source source_{record::Role::field, record::source_id("simulated devices"),
                          record::new_life()};
   std::atomic<std::size_t> ready_ = 0;
@@ -132,13 +130,7 @@ void require_playable(const plant::Plant& plant) {
 
 double cpu_of_playing(const plant::Controller& controller) {
   if (!plant::has_simulated_devices(controller)) return 0;
-  double cores = 0;
-  for (const DeviceMap& device : controller.io.devices) {
-    cores += device.enip
-                 ? to_ms(kCostOfAdapter) / to_ms(device.poll)
-                 : to_ms(kCostOfModbusUnit) / to_ms(std::min(device.poll, controller.period));
-  }
-  return cores;
+  return plant::cpu_of_exchanges(controller, kSecondsPerAdapterExchange, kSecondsPerModbusRequest);
 }
 
 void play(const plant::Plant& plant, const Options& options, const os::Descriptor& stop) {
@@ -148,19 +140,14 @@ void play(const plant::Plant& plant, const Options& options, const os::Descripto
   }
   require_playable(plant);
   os::allow_all_descriptors();
-  std::optional<record::Mapping> file;
-  if (!options.gauges_file.empty() &&
-      file.emplace(options.gauges_file, record::Mapping::Access::write).bytes().size() !=
-          sizeof(Gauges)) {
-    throw InputError(options.gauges_file.string() + " is not a file of gauges");
-  }
-  Gauges unseen{};
-  Gauges& gauges = file ? gauges_in(*file) : unseen;
-  Crew crew(options, gauges);
+  std::optional<Board> board;
+  if (!options.board_file.empty()) board.emplace(plant, options.board_file);
+  Crew crew(options, board ? &*board : nullptr);
   for (const Share& share : share_out(plant, options.cpus)) crew.start(share);
-  while (!os::asked_to_stop(stop, kLookEvery)) {
-    crew.check();
-    if (crew.is_ready() && !gauges.are_ready.exchange(true)) os::log("The devices are ready");
+  for (bool is_ready = false; !os::asked_to_stop(stop, kLookEvery); crew.check()) {
+    if (!crew.is_ready() || std::exchange(is_ready, true)) continue;
+    os::log("The devices are ready");
+    if (board) board->gauges().are_ready = true;
   }
 }
 

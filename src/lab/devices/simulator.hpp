@@ -9,13 +9,11 @@
 namespace vplc::devices {
 
 struct Options {
-  /// Each of these two may be empty. The second is a file of Gauges that is there already.
+  /// Each of these two may be empty. The second is for a Board.
   std::filesystem::path ring_folder;
-  std::filesystem::path gauges_file;
+  std::filesystem::path board_file;
   /// A thread runs on each. Empty: as many threads as the load needs, on any CPU.
   os::CpuList cpus;
-  /// Spins on `cpus`, so that no Modbus request waits for a CPU to wake.
-  bool poll = false;
 };
 
 /// Throws InputError if the plant has a simulated device that cannot be played.

@@ -59,6 +59,9 @@ struct Demand {
   std::array<double, plant::kPeriodClasses> lanes{};
   /// What those lanes need besides, if they sleep between scans.
   std::array<double, plant::kPeriodClasses> waking{};
+  /// The hosts' device threads, which sleep.
+  double devices = 0;
+  /// With the simulated stock devices.
   double field = 0;
   std::array<Duration, plant::kPeriodClasses> shortest_period{};
 };
@@ -81,6 +84,7 @@ Demand demand_of(const plant::Plant& plant) {
     for (const SegmentMap& segment : controller.io.segments) {
       demand.field += factor * plant::cpu_of_segment(controller, segment);
     }
+    demand.devices += plant::cpu_of_devices(controller);
     demand.field += devices::cpu_of_playing(controller);
     Duration& shortest = demand.shortest_period.at(controller.period_class);
     shortest = std::min(shortest, controller.period);
@@ -132,7 +136,7 @@ std::vector<Pool> pools_for(const plant::Plant& plant, const Demand& demand,
   const double sleeping = std::reduce(demand.lanes.begin() + polled_classes, demand.lanes.end()) +
                           std::reduce(demand.waking.begin() + polled_classes, demand.waking.end());
   std::vector<Pool> pools{
-      {sleeping + kBackgroundCpus, kSleepingLoad, kFewestCpus},
+      {sleeping + demand.devices + kBackgroundCpus, kSleepingLoad, kFewestCpus},
       {.work = demand.field, .loads = kFieldLoad, .fewest = kFewestCpus, .reserve = 1}};
   const bool three_copies = std::ranges::any_of(
       plant.controllers,

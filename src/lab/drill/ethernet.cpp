@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "lab/drill/readdress.hpp"
+#include "plant/description/simulated_devices.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -75,8 +76,19 @@ void require_room_for_neighbours(const plant::Plant& plant) {
 }
 
 /// For `nft`, apart from cables that are out.
-std::string rules_for(const Cuts& cuts, const Networks& networks, std::size_t network) {
+std::string rules_for(const Cuts& cuts, const plant::Plant& plant, std::size_t network) {
+  const Networks& networks = plant.networks;
   std::string rules;
+  const auto lose = [&](double percent, const std::string& from, const std::string& to) {
+    if (percent == 0 || !plant::has_simulated_devices(plant)) return;
+    rules += fmt::format("iifname \"{}\" oifname \"{}\" numgen random mod 1000000 < {:.0f} drop\n",
+                         from, to, percent * 10'000);
+  };
+  for (const auto& [host, percents] : cuts.device_losses) {
+    const std::string devices = field_port(plant.fields.size(), network);
+    lose(percents.first, host_port(host, network), devices);
+    lose(percents.second, devices, host_port(host, network));
+  }
   for (const auto& [host, cut] : cuts.ports) {
     if (cut == kUnplugged) continue;
     const auto drop = [&](bool wanted, std::string_view from, std::string_view to) {
@@ -111,7 +123,7 @@ struct Ethernet::Cable {
   std::uint32_t ip;
   /// 0 for a field, which stands for many segments that each have a cable of their own.
   std::uint64_t bits_per_second = 0;
-  /// Simulated stock devices count as segments of the first field.
+  /// Or those of simulated stock devices.
   std::vector<std::uint32_t> segment_ips;
 };
 
@@ -125,7 +137,7 @@ Ethernet::Ethernet(const plant::Plant& described, bool xdp)
   // So that a mistake is reported in the user's own file.
   plant::check_programs(described);
   hosts_.resize(plant_.hosts.size());
-  fields_.resize(plant_.fields.size());
+  fields_.resize(plant_.fields.size() + (plant::has_simulated_devices(plant_) ? 1 : 0));
   for (const Cable& cable : cables(0)) {
     const NetNamespace::Visit visit(*cable.place);
     quieten_namespace();
@@ -153,7 +165,7 @@ std::vector<Ethernet::Cable> Ethernet::cables(std::size_t network) const {
     }
     for (const DeviceMap& device : controller.io.devices) {
       if (here(device.address.ip) == device.address.ip)
-        all[controller.field].segment_ips.push_back(device.address.ip);
+        all[plant_.fields.size()].segment_ips.push_back(device.address.ip);
     }
   }
   for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
@@ -230,7 +242,7 @@ void Ethernet::cut(const Cuts& cuts) {
     for (const auto& [host, cut] : cuts.ports) {
       if (cut == kUnplugged) unplugged.insert(host_port(host, network));
     }
-    rules += rules_for(cuts, plant_.networks, network);
+    rules += rules_for(cuts, plant_, network);
   }
   for (const std::size_t network : cuts.switches) {
     for (const Cable& cable : cables(network)) unplugged.insert(cable.port);

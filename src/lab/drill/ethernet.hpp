@@ -26,6 +26,8 @@ inline constexpr PortCuts kUnplugged{true, true, true, true};
 struct Cuts {
   /// By host. One that is left out has none.
   std::map<std::uint32_t, PortCuts> ports;
+  /// By host, the percentages that are lost on the way to simulated stock devices, and from them.
+  std::map<std::uint32_t, std::pair<double, double>> device_losses;
   /// Addresses of segments at which nothing answers, not even to ARP.
   std::set<std::uint32_t> dark;
   /// Dark segments whose group has others that are not, by controller's id and post. They share a
@@ -50,6 +52,8 @@ class Ethernet {
   [[nodiscard]] const plant::Plant& plant() const { return plant_; }
   [[nodiscard]] const NetNamespace& host(std::uint32_t index) const { return hosts_.at(index); }
   [[nodiscard]] const NetNamespace& field(std::uint32_t index) const { return fields_.at(index); }
+  /// For the simulated stock devices, which the plant must have.
+  [[nodiscard]] const NetNamespace& devices() const { return fields_.at(plant_.fields.size()); }
 
   /// Replaces all cuts. They are in force when it returns, after some milliseconds.
   void cut(const Cuts& cuts);
@@ -68,6 +72,7 @@ class Ethernet {
   NetTools tools_;
   plant::Plant plant_;
   std::vector<NetNamespace> hosts_;
+  /// To the switch, the simulated stock devices are one more field.
   std::vector<NetNamespace> fields_;
   /// By the names of their ports.
   std::set<std::string> unplugged_;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "field/admin_socket.hpp"
+#include "plant/description/simulated_devices.hpp"
 #include "wire/group_messages.hpp"
 
 namespace vplc::drill {
@@ -190,6 +191,10 @@ void Injector::aim_at_both_copies(PlannedFault& fault) const {
 void Injector::switch_couplers(const PlannedFault& fault, bool on) const {
   for (const std::uint32_t index : fault.controllers) {
     const plant::Controller& controller = plant_.controllers[index];
+    if (plant::has_simulated_devices(controller)) {
+      std::atomic<std::uint64_t>& off = supervisor_.device_board()->switched_off(controller);
+      on ? off &= ~fault.couplers.word(0) : off |= fault.couplers.word(0);
+    }
     if (controller.io.segments.empty()) continue;
     const NetNamespace::Visit visit = supervisor_.visit_field(controller.field);
     std::string name;
@@ -229,6 +234,9 @@ void Injector::cut_links() {
     faults::Faults faults = faults_of(host);
     // A machine with no power does not even answer ARP.
     cuts.ports[host] = hosts_[host].killed ? kUnplugged : take_cuts(faults);
+    // The fault board does not reach a host's device threads.
+    if (faults.to_field.loss_percent > 0 || faults.from_field.loss_percent > 0)
+      cuts.device_losses[host] = {faults.to_field.loss_percent, faults.from_field.loss_percent};
   }
   for (const auto& [id, fault] : active_) {
     if (fault.healed != kNever) continue;
@@ -268,7 +276,9 @@ void Injector::heal(Active& fault) {
   write_boards(plan.hosts);
   cut_links();
   if (stops_hosts(plan.kind)) release_hosts(plan);
-  if (plan.kind == Kind::dark || plan.cuts_couplers) {
+  // A stock device is back only once its host has connected anew.
+  const bool has_rebooted = plan.kind == Kind::reboot && supervisor_.device_board() != nullptr;
+  if (plan.kind == Kind::dark || plan.cuts_couplers || has_rebooted) {
     fault.errand = std::async(std::launch::async, [this, &plan] { return await_segments(plan); });
   }
   if (plan.kind == Kind::reboot) switch_couplers(plan, true);

@@ -43,9 +43,9 @@ Meter::Meter(const Supervisor& supervisor, Watcher& watcher) {
   hosts = supervisor.host_usage();
   fields = supervisor.field_usage();
   devices = supervisor.device_usage();
-  if (const devices::Gauges* gauges = supervisor.gauges()) {
-    exchanges = gauges->exchanges;
-    packets_dropped = gauges->dropped;
+  if (const devices::Board* board = supervisor.device_board()) {
+    exchanges = board->gauges().exchanges;
+    packets_dropped = board->gauges().dropped;
   }
   watcher.refresh();
   traffic = watcher.traffic();

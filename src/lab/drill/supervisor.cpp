@@ -200,18 +200,21 @@ bool Supervisor::start_fields() {
 bool Supervisor::start_devices() {
   if (!plant::has_simulated_devices(plant_)) return true;
   const Scratch folder(std::filesystem::temp_directory_path());
-  gauges_.emplace(folder.path() / "gauges", sizeof(devices::Gauges));
+  board_.emplace(plant_, folder.path() / "board");
   std::vector<std::string> words{program_, "devices", std::filesystem::absolute(plant_.file),
-                                 "--gauges", folder.path() / "gauges"};
+                                 "--board", folder.path() / "board"};
+  if (!launch_.sandbox.empty())
+    words.insert(words.end(), {"--revisions", launch_.revisions_folder()});
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
   if (const os::CpuList& cpus = launch_.cpus.devices; !cpus.empty())
     words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
   Child& child = devices_.emplace_back(new_child("simulated", "devices"));
   {
-    const NetNamespace::Visit visit = visit_field(0);
+    std::optional<NetNamespace::Visit> visit;
+    if (launch_.ethernet != nullptr) visit.emplace(launch_.ethernet->devices());
     child.process = std::make_unique<Process>(std::move(words), child.log);
   }
-  while (!gauges()->are_ready) {
+  while (!board_->gauges().are_ready) {
     if (!wait_until(os::now() + kLookEvery)) return false;
   }
   return true;
@@ -407,10 +410,6 @@ Usage Supervisor::field_usage() const {
 
 Usage Supervisor::device_usage() const {
   return usage_of(devices_, {});
-}
-
-const devices::Gauges* Supervisor::gauges() const {
-  return gauges_ ? &devices::gauges_in(*gauges_) : nullptr;
 }
 
 field::Counters Supervisor::field_counters() const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "field/counters.hpp"
-#include "lab/devices/gauges.hpp"
+#include "lab/devices/board.hpp"
 #include "lab/drill/cpu_plan.hpp"
 #include "lab/drill/ethernet.hpp"
 #include "lab/drill/process.hpp"
@@ -93,7 +93,7 @@ class Supervisor {
   [[nodiscard]] Usage field_usage() const;
   [[nodiscard]] Usage device_usage() const;
   /// Null if the plant has no simulated devices.
-  [[nodiscard]] const devices::Gauges* gauges() const;
+  [[nodiscard]] const devices::Board* device_board() const { return board_ ? &*board_ : nullptr; }
   /// Summed over the fields that it began with.
   [[nodiscard]] field::Counters field_counters() const;
   /// A field's admin socket can be reached only during this. It is safe in any thread.
@@ -134,7 +134,7 @@ class Supervisor {
   std::vector<Child> fields_;
   /// The simulated stock devices' one process, if there are any.
   std::vector<Child> devices_;
-  std::optional<record::Mapping> gauges_;
+  std::optional<devices::Board> board_;
   std::vector<Child> hosts_;
   Usage former_hosts_;
   std::size_t deaths_ = 0;

@@ -36,8 +36,10 @@ std::uint32_t readers_for(const plant::Plant& plant) {
   constexpr double kMostThreads = 16;
   double outputs_per_second = 0;
   for (const plant::Controller& controller : plant.controllers) {
-    outputs_per_second +=
-        static_cast<double>(controller.io.couplers.size()) * 1000 / to_ms(controller.period);
+    // A stock device's exchange is several events, and a coupler's a part of two.
+    const double weight = controller.io.is_direct() ? 3 : 1;
+    outputs_per_second += weight * static_cast<double>(controller.io.couplers.size()) * 1000 /
+                          to_ms(controller.period);
   }
   return 1 + static_cast<std::uint32_t>(
                  std::min(outputs_per_second / kOutputsPerSecondForOne, kMostThreads - 1));

@@ -126,7 +126,7 @@ void TerminalCheck::judge_age(const Event& event, const PastScan& scan) {
 void TerminalCheck::went_safe(const Event& event, const Scans::const_iterator& end) {
   Device& device = devices_[event.device];
   const bool has_expired = event.fell_back == coupler::SafeCause::watchdog;
-  if (!has_expired)
+  if (!has_expired && event.fell_back != coupler::SafeCause::power_off)
     deadlines_.confirmed({{}, event.device, What::took_safe, event.time, event.time});
   const Instant since = std::exchange(device.driven_at, kNever);
   if (since == kNever) return;
@@ -140,6 +140,7 @@ void TerminalCheck::went_safe(const Event& event, const Scans::const_iterator& e
   std::erase_if(device.trips, [&](Cycle cycle) { return cycle <= device.cycle; });
   const bool is_given_up = !device.trips.empty() && end != scans_.cbegin() &&
                            device.trips.front() <= std::prev(end)->id.cycle;
+  if (event.fell_back == coupler::SafeCause::power_off) return;
   if (is_removed || (is_halted && !is_given_up && !has_expired)) return;
   trips_.push_back({since, event.time});
 }

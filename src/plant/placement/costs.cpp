@@ -33,6 +33,10 @@ constexpr double kSecondsToWake = 100e-6;
 constexpr double kFieldSecondsPerFrame = 8.5e-6;
 constexpr double kFieldSecondsPerCoupler = 0.35e-6;
 constexpr double kCheckerSecondsPerScan = 10e-6;
+/// journal/device-simulator.md has the measurements of these three.
+constexpr double kSecondsPerAdapterExchange = 36e-6;
+constexpr double kSecondsPerModbusRequest = 17e-6;
+constexpr double kCheckerSecondsPerExchange = 1e-6;
 /// journal/two-networks.md has the measurements.
 constexpr double kFactorOfTwoNetworks = 1.4;
 /// Ethernet, IP, UDP, and vplc's own header and signature.
@@ -141,8 +145,27 @@ double cpu_of_segment(const Controller& controller, const SegmentMap& segment) {
          (kFieldSecondsPerFrame + couplers * kFieldSecondsPerCoupler);
 }
 
+double cpu_of_exchanges(const Controller& controller, double of_adapter, double of_modbus_request) {
+  if (!controller.io.is_direct()) return 0;
+  double cores = 0;
+  for (const DeviceMap& device : controller.io.devices) {
+    if (!has_bit(controller.io.in_use(), device.coupler)) continue;
+    const auto requests = static_cast<double>(device.reads.size() + device.writes.size() +
+                                              (device.watchdog_register ? 1 : 0));
+    cores += device.enip ? of_adapter * 1000 / to_ms(device.poll)
+                         : requests * of_modbus_request * 1000 /
+                               to_ms(std::min(device.poll, controller.period));
+  }
+  return cores;
+}
+
+double cpu_of_devices(const Controller& controller) {
+  return cpu_of_exchanges(controller, kSecondsPerAdapterExchange, kSecondsPerModbusRequest);
+}
+
 double cpu_of_checking(const Controller& controller) {
-  return controller.scan_load() + scans_per_second(controller) * kCheckerSecondsPerScan;
+  return controller.scan_load() + scans_per_second(controller) * kCheckerSecondsPerScan +
+         cpu_of_exchanges(controller, kCheckerSecondsPerExchange, kCheckerSecondsPerExchange / 2);
 }
 
 }  // namespace vplc::plant

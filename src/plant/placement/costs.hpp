@@ -38,6 +38,11 @@ double cpu_of_lane(Duration period);
 /// The cores that a field needs for one segment's frames and answers.
 double cpu_of_segment(const Controller& controller, const SegmentMap& segment);
 
+/// The cores for the stock devices that it drives itself, at these costs in seconds.
+double cpu_of_exchanges(const Controller& controller, double of_adapter, double of_modbus_request);
+/// What its primary's device threads take. `work_of` leaves that out.
+double cpu_of_devices(const Controller& controller);
+
 /// The cores that it takes to check the controller's scans.
 double cpu_of_checking(const Controller& controller);
 /// Of `cpu_of_copies`, if the field is on the same machine. Capacity does not count on it, since a

@@ -7,7 +7,7 @@ import tomllib
 import unittest
 
 from drill.test_ethernet import HAS_RIGHTS
-from plant_case import PlantCase
+from plant_case import PATIENCE_SECONDS, PlantCase
 
 
 class StockCase(PlantCase):
@@ -31,19 +31,64 @@ class StockCase(PlantCase):
 class Adapters(StockCase):
     io = "enip"
 
+    def test_a_death(self):
+        self.drill_a_death()
+
     @unittest.skipUnless(HAS_RIGHTS, "network namespaces need root")
     def test_a_death_on_ethernet(self):
         self.drill_a_death("--ethernet")
 
     def test_adapters_that_no_host_drives_trip_by_themselves(self):
         record = self.folder / "record"
-        report = self.drill("--duration", "1s", "--fault", "0s:power:all:2500ms",
+        report = self.drill("--duration", "1s", "--fault", "500ms:power:all:2500ms",
                             "--record", record)
-        self.assertEqual(sum(each["excused_trips"] for each in report["periods"]), 9)
-        couplers = self.trace(record)
-        self.assertEqual(len(couplers), 9)
-        for rows in couplers.values():
-            self.assertIn("applied safe", " ".join(row["event"] for row in rows))
+        trips = sum(" ".join(row["event"] for row in rows).count("applied safe")
+                    for rows in self.trace(record).values())
+        self.assertGreater(trips, 0)
+        excused = sum(each["excused_trips"] for each in report["periods"])
+        self.assertEqual(excused + report["safe_trips"], trips)
+
+    def test_a_rebooted_adapter_comes_back(self):
+        record = self.folder / "record"
+        fault = f"500ms:reboot:{self.controllers[0]}/head:500ms"
+        self.drill("--duration", "1s", "--fault", fault, "--record", record)
+        events = [row["event"] for row in self.trace(record)[self.controllers[0], "head"]]
+        self.assertIn("applied safe applied", " ".join(events))
+
+    @unittest.skipUnless(HAS_RIGHTS, "network namespaces need root")
+    def test_the_switch_loses_their_packets(self):
+        """Its one host has no other traffic, and sends 200 packets a second."""
+        self.run_vplc("generate", self.folder, "--io", "enip", "--hosts", "1", "--standbys", "0",
+                      "--controllers", "50ms=1", "--couplers", "10")
+        report = self.drill("--duration", "2s", "--ethernet", "--fault", "0s:loss:all:30%")
+        self.assertLess(report["device_exchanges_per_second"], 175)
+
+    def test_inputs_go_to_a_multicast_group_that_two_listeners_hear(self):
+        self.start("devices", self.plant)
+        device = tomllib.loads(self.plant.read_text())["controller"][0]["device"][0]
+        ip = device["enip"]["address"].split(":")[0]
+        session = self.enterContext(socket.socket())
+        self.wait_for(lambda: session.connect_ex((ip, 44818)) == 0, "the adapter")
+        session.sendall(struct.pack("<HH20xHH", 0x65, 4, 1, 0))
+        handle = session.recv(28)[4:8]
+        opening = bytes.fromhex("54 02 20062401 0a02") + struct.pack(
+            "<8xQIIHIHBB", 1, 7, 50_000, 0x4806 + device["outputs"], 50_000,
+            0x2802 + device["inputs"], 1, 4) + bytes.fromhex("2004 2497 2c96 2c64")
+        session.sendall(struct.pack("<HH4s22xHIHH", 0x6F, 16 + len(opening), handle, 2, 0, 0xB2,
+                                    len(opening)) + opening)
+        reply = session.recv(200)
+        group = reply[-12:-8]
+        for _ in range(2):
+            listener = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            listener.bind((socket.inet_ntoa(group), 2222))
+            listener.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
+                                group + socket.inet_aton("127.0.0.1"))
+            listener.settimeout(PATIENCE_SECONDS)
+            while (heard := listener.recvfrom(600))[1][0] != ip:
+                pass
+            self.assertEqual(heard[0][6:10], reply[48:52])
+            self.assertEqual(len(heard[0]), 20 + device["inputs"])
 
 
 class ModbusUnits(StockCase):
