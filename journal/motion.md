@@ -69,6 +69,11 @@ The formula for a cam's scaling is from CODESYS's manual.
 
 These were not found in any manual that could be opened: the defaults of TwinCAT's `Override` and `RatioNumerator`, the name of its `ActualVelocity` and its modulo factor for a linear axis; the default `Direction` of CODESYS's `MC_MoveVelocity`, which is taken from a sister block; its default ramp type; and the defaults of `MC_CamTableSelect`.
 
+Logix's instructions are methods of the axis, which keeps a reference to each MOTION_INSTRUCTION, since its bits change while no rung runs. A cam's lock position or end lies between two scans, so the next cam begins as far in as the master has gone since, and the planner takes up the rest.
+Logix adds moves, jogs, gears and cams to each other. The core has one order at a time, so that is an error and never a silent replacement.
+The manual's pages that could be opened did not settle: the slopes of a spline beside a line, whether a cam's lock position is scaled, the way left over from a merged increment, whether an active immediate home turns the servo on, and error 5.
+MAOC stays refused, since those pages give neither the signs of its compensation nor what its outputs do when it is disarmed. The production filler's refusals fell from 56 to 37, most of them for safety, messages and system values.
+
 ## Measured
 
 On two CPUs of a 32-core machine that had a load of 60 to 80 from other work:

@@ -103,8 +103,8 @@ std::string motion_library(const syntax::Tree& user, const Dialect& dialect,
   Expander library(is_of_codesys ? "codesys" : is_of_twincat ? "twincat" : "standard");
   for (const std::string_view file :
        {motion::types_st, motion::profile_st, motion::coupling_st, motion::drive_st,
-        motion::vendor_axes_st, motion::axis_st, motion::blocks_st, motion::switches_st,
-        motion::twincat_blocks_st})
+        motion::vendor_axes_st, user.type_names.contains(kLogixMotion) ? motion::logix_axes_st : "",
+        motion::axis_st, motion::blocks_st, motion::switches_st, motion::twincat_blocks_st})
     library.add(file);
   return library.text();
 }

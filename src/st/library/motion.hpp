@@ -20,6 +20,9 @@ namespace vplc::st {
 inline constexpr std::string_view kAxisType = "AXIS_REF";
 inline constexpr std::string_view kVirtualAxisType = "AXIS_REF_VIRTUAL";
 
+/// Among the names of types of a program from Logix that has axes.
+inline constexpr const char* kLogixMotion = "MC__LOGIX";
+
 /// Whether a name in capitals looks like one of a motion library.
 bool is_motion_name(std::string_view key);
 

@@ -19,6 +19,8 @@ struct Instruction {
   std::size_t operands = 0;
   Runs runs = Runs::if_true;
   void (*lower)(Lowering& at) = nullptr;
+  /// It is known only in an export that has axes.
+  bool needs_axes = false;
 };
 
 /// `name` is in capitals. Null if it is not supported.
@@ -29,6 +31,7 @@ std::vector<Instruction> basic_instructions();
 std::vector<Instruction> timing_instructions();
 std::vector<Instruction> memory_instructions();
 std::vector<Instruction> file_instructions();
+std::vector<Instruction> motion_instructions();
 
 /// A rung may show a number for a member, such as PRE. It applies if the tag's saved value is 0.
 void note_preset(Lowering& at, const Value& owner, std::string_view member, std::size_t operand);

@@ -3,12 +3,14 @@
 #include <cstring>
 
 #include "st/embedded.hpp"
+#include "st/front/l5x/axes.hpp"
 #include "st/front/l5x/drawing.hpp"
 #include "st/front/l5x/lowering.hpp"
 #include "st/front/l5x/tasks.hpp"
 #include "st/front/l5x/values.hpp"
 #include "st/front/text/literals.hpp"
 #include "st/front/text/parser.hpp"
+#include "st/library/motion.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -36,8 +38,8 @@ std::uint64_t bits_in(const DataType& type) {
 
 class Reader {
  public:
-  Reader(const XmlFile& xml, Diagnostics& diagnostics, syntax::Tree& tree)
-      : project_(xml, diagnostics), diagnostics_(diagnostics), tree_(tree) {}
+  Reader(const XmlFile& xml, Diagnostics& diagnostics, syntax::Tree& tree, Level rules)
+      : project_(xml, diagnostics, rules), diagnostics_(diagnostics), tree_(tree) {}
 
   Names read(const CompileOptions& options, std::vector<Passage>& passages) {
     const Position start = project_.controller.position;
@@ -58,15 +60,19 @@ class Reader {
     }
     declare_own_variables();
     tree_.types = project_.types.declarations(names_.aliases);
-    for (const std::string_view text : {embedded::logix_st, embedded::logix_pid_st}) {
-      std::vector<Token> library = tokenize(text, start, diagnostics_);
-      for (Token& token : library) token.position = token.end = start;
-      syntax::Parser(std::move(library), "", diagnostics_).parse_file(tree_);
-    }
+    for (const std::string_view text : {embedded::logix_st, embedded::logix_pid_st})
+      parse(text, start);
+    if (project_.types.has_axes()) tree_.type_names.insert({kLogixMotion, "MC_TOUCHPROBE"});
     return std::move(names_);
   }
 
  private:
+  void parse(std::string_view text, Position position) {
+    std::vector<Token> tokens = tokenize(text, position, diagnostics_);
+    for (Token& token : tokens) token.position = token.end = position;
+    syntax::Parser(std::move(tokens), "", diagnostics_).parse_file(tree_);
+  }
+
   void lower_routines(const Scope& scope, std::vector<Passage>& passages) {
     for (const auto& [key, routine] : scope.routines) {
       for (const Pass pass : {Pass::scan, Pass::prescan})
@@ -108,7 +114,12 @@ class Reader {
     declared.list = diagnostics_.keep(scope.name);
     declared.constant = tag.is_constant();
     declared.retained = !declared.constant && !is_module;
-    if (bytes_ > kMaxImageBytes) return;
+    if (is_axis_name(tag.type->name) && project_.types.has_axes()) {
+      Coder coder(diagnostics_, tag.position);
+      declared.initial = settings_of(tag, coder);
+      return;
+    }
+    if (bytes_ > kMaxImageBytes || tag.type->name == "MOTION_GROUP") return;
     bytes_ += tag.type->size;
     if (bytes_ > kMaxImageBytes)
       refuse(tag.position, "the tags exceed the limit of {} bytes", kMaxImageBytes);
@@ -179,9 +190,30 @@ class Reader {
     addresses_[first] = end;
   }
 
+  /// False unless it names a member of an axis's Drive.
+  bool wire_drive(const std::string& name, const std::string& address, Position position) {
+    constexpr std::string_view kDrive = ".DRIVE.";
+    const std::size_t end = upper(name).find(kDrive);
+    const Tag* axis = project_.controller.tags.find(name.substr(0, end));
+    if (end == std::string::npos || axis == nullptr || axis->type == nullptr ||
+        !is_axis_name(axis->type->name) || !project_.types.has_axes())
+      return false;
+    const std::string member = name.substr(end + kDrive.size());
+    const DataType& type = drive_member(member, position);
+    claim(read_location(address, position, Addresses::bytes), type.size, position);
+    parse(diagnostics_.keep(fmt::format("VAR_CONFIG {}.Drive.{} AT {} : {}; END_VAR",
+                                        axis->variable, member, address,
+                                        type.name == "UINT"    ? "WORD"
+                                        : type.name == "USINT" ? "BYTE"
+                                                               : type.name)),
+          position);
+    return true;
+  }
+
   void wire(const std::string& name, const std::string& address) {
     const Position position = diagnostics_.within(
         {}, project_.controller.position, fmt::format("\"{}\" = \"{}\" in `tags`", name, address));
+    if (wire_drive(name, address, position)) return;
     Operands operands(project_, project_.controller, position, needs_);
     const Value tag =
         operands.writable(operands.place(parse_operand(name, position, Language::ladder)));
@@ -234,7 +266,7 @@ Names read_export(std::string_view text, const CompileOptions& options, Diagnost
   Names names;
   diagnostics.attempt([&] {
     const XmlFile xml(text, 0);
-    names = Reader(xml, diagnostics, tree).read(options, passages);
+    names = Reader(xml, diagnostics, tree, options.dialect.rules).read(options, passages);
   });
   return names;
 }

@@ -26,6 +26,8 @@ class Lowering : public Operands {
 
   // For the instructions. Each of these concerns the present one, and counts its operands from 0.
   [[nodiscard]] bool is_prescan() const { return pass_ == Pass::prescan; }
+  [[nodiscard]] bool is_rung() const { return routine_.language == Language::ladder; }
+  [[nodiscard]] bool is_in_add_on() const { return scope_.instance != nullptr; }
   [[nodiscard]] const std::string& mnemonic() const { return mnemonic_; }
   [[nodiscard]] const std::vector<std::string_view>& texts() const { return element_->operands; }
   [[nodiscard]] Expression parsed(std::size_t at) const;

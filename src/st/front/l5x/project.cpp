@@ -65,8 +65,8 @@ Duration rate_of(pugi::xml_node task) {
   return std::chrono::microseconds(is_valid ? std::llround(milliseconds * 1000) : 0);
 }
 
-Project::Project(const XmlFile& file, Diagnostics& reports)
-    : xml(file), diagnostics(reports), types(file, reports) {
+Project::Project(const XmlFile& file, Diagnostics& reports, Level rules)
+    : xml(file), diagnostics(reports), types(file, reports, rules) {
   const pugi::xml_node root = xml.root().child("Controller");
   if (root.empty()) fail(xml.position(xml.root()), "this export has no Controller");
   controller = {"Controller", xml.position(root), root};

@@ -75,7 +75,7 @@ struct Scope {
 /// Reports errors, and leaves out what they concern. Maps are by names in capitals.
 class Project {
  public:
-  Project(const XmlFile& file, Diagnostics& reports);
+  Project(const XmlFile& file, Diagnostics& reports, Level rules);
 
   /// Runs `step`, and reports its error or refusal.
   void attempt(const std::function<void()>& step);

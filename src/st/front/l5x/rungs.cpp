@@ -156,7 +156,8 @@ void Lowering::lower_instruction(const Element& element) {
     settle();
     return call_add_on(add_on->second);
   }
-  if (instruction == nullptr) refuse(here(), "the instruction {} is not supported", mnemonic_);
+  if (instruction == nullptr || (instruction->needs_axes && !project_.types.has_axes()))
+    refuse(here(), "the instruction {} is not supported", mnemonic_);
   if (instruction->operands != kAnyNumber && instruction->operands != element.operands.size())
     fail(here(), "{} takes {} operands", mnemonic_, instruction->operands);
   const auto write = [&] { instruction->lower(*this); };

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <numeric>
 
+#include "st/front/l5x/axes.hpp"
 #include "st/front/l5x/scanner.hpp"
 #include "st/image/tags.hpp"
+#include "st/library/motion.hpp"
 #include "st/limits.hpp"
 #include "st/types/type.hpp"
 
@@ -110,11 +112,14 @@ const DataType& atomic(std::string_view name) {
 
 std::string checked_name(const DataType& type) {
   if (type.is(Shape::unknown)) return "DINT";
+  if (is_axis_name(type.name))
+    return std::string(type.name == "AXIS_VIRTUAL" ? kVirtualAxisType : kAxisType);
   const bool is_taken = !type.is_scalar() && find_elementary(upper(type.name)) != nullptr;
   return is_taken ? "Logix:" + type.name : type.name;
 }
 
-Types::Types(const XmlFile& xml, Diagnostics& diagnostics) : xml_(xml), diagnostics_(diagnostics) {
+Types::Types(const XmlFile& xml, Diagnostics& diagnostics, Level rules)
+    : xml_(xml), diagnostics_(diagnostics) {
   pugi::xml_node controller = xml.root().child("Controller");
   Examples examples;
   controller.traverse(examples);
@@ -129,6 +134,14 @@ Types::Types(const XmlFile& xml, Diagnostics& diagnostics) : xml_(xml), diagnost
   for (const char* name :
        {"TIMER", "COUNTER", "CONTROL", "FBD_TIMER", "FBD_COUNTER", "FBD_ONESHOT", "PID"})
     find(name, xml.position(controller));
+  has_axes_ = rules >= Level::k0_8 && !controller.child("Tags")
+                                           .find_child([](pugi::xml_node tag) {
+                                             return is_axis_name(attribute(tag, "DataType"));
+                                           })
+                                           .empty();
+  if (!has_axes_) return;
+  for (const char* name : {"MOTION_INSTRUCTION", "CAM", "CAM_PROFILE"})
+    find(name, xml.position(controller));
 }
 
 const DataType& Types::find(std::string_view name, Position position) {
@@ -140,7 +153,8 @@ const DataType& Types::find(std::string_view name, Position position) {
   const NestingGuard guard(depth_, kMaxNesting, position);
   DataType& type = types_.emplace_back(DataType{.name = std::string(name)});
   const pugi::xml_node source = sources_[key];
-  if ((!key.starts_with("STRING_") || source.child("Members").empty()) && read_predefined(type)) {
+  if ((!key.starts_with("STRING_") || source.child("Members").empty()) &&
+      (read_predefined(type) || read_motion_type(type))) {
     type.name = key;
   } else if (!source.child("Members").empty()) {
     read_user_type(type, source);
@@ -275,6 +289,17 @@ bool Types::read_predefined(DataType& type) {
   return true;
 }
 
+bool Types::read_motion_type(DataType& type) {
+  if (!has_axes_) return false;
+  const auto members = motion_members(upper(type.name));
+  for (const auto& [name, kind] : members) {
+    append(type, kind.starts_with('=') ? Tag{.name = name, .alias_for = kind.substr(1)}
+                                       : Tag{name, &find(kind, {})});
+  }
+  if (!members.empty()) type.is_exact = type.is_complete = upper(type.name) == "CAM";
+  return !members.empty();
+}
+
 void Types::read_user_type(DataType& type, pugi::xml_node node) {
   const pugi::xml_node members = node.child("Members");
   type.name = attribute(node, "Name");
@@ -382,6 +407,7 @@ std::vector<syntax::Declaration> Types::declarations(Aliases& aliases) const {
       if (member.type == nullptr)
         aliases.of_members[upper(checked_name(*type) + '.' + member.name)] = member.alias_for;
     }
+    if (is_axis_name(type->name)) continue;
     std::ranges::stable_sort(spec.fields, {}, &syntax::Declaration::stated_offset);
     all.push_back({{{diagnostics_.keep(checked_name(*type)), position}}, std::move(spec)});
   }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/level.hpp"
 #include "st/front/xml/xml_file.hpp"
 #include "st/image/tags.hpp"
 
@@ -96,7 +97,10 @@ std::string checked_name(const DataType& type);
 /// Reads each type when it is first asked for. Throws CompileError.
 class Types {
  public:
-  Types(const XmlFile& xml, Diagnostics& diagnostics);
+  Types(const XmlFile& xml, Diagnostics& diagnostics, Level rules);
+
+  /// Only then are the types of motion known. Otherwise they are as the saved values show them.
+  [[nodiscard]] bool has_axes() const { return has_axes_; }
 
   const DataType& find(std::string_view name, Position position);
   /// What a Tag, Member, Parameter or LocalTag declares, or a member of a saved value.
@@ -110,6 +114,7 @@ class Types {
  private:
   const DataType& array_of(const DataType& element, std::string_view dimensions, Position position);
   bool read_predefined(DataType& type);
+  bool read_motion_type(DataType& type);
   void read_user_type(DataType& type, pugi::xml_node node);
   void read_add_on(DataType& type, pugi::xml_node node);
   void read_example(DataType& type, pugi::xml_node node);
@@ -124,6 +129,7 @@ class Types {
   std::map<std::string, const DataType*> known_;
   std::deque<DataType> types_;
   int depth_ = 0;
+  bool has_axes_ = false;
 };
 
 }  // namespace vplc::st::logix

@@ -56,6 +56,7 @@ FUNCTION_BLOCK AXIS_REF
     Factor : LREAL := 1.0;
     Homing : MC__Homing;
     HomingSince : LTIME;
+    {VENDOR_STATE}
   END_VAR
 
   // Before the tasks.
@@ -214,7 +215,7 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
     Show();
     IF Now.Kind <> MC__Kind#mc__None THEN Review(); END_IF;
-{twincat codesys} ReadStatus();
+    {VENDOR_BEFORE}
   END_METHOD
 
   // Takes the set values of this scan, unless they are wrong.
@@ -286,7 +287,8 @@ FUNCTION_BLOCK AXIS_REF
     IsReached := Path.IsOver AND Homing = MC__Homing#mc__Cyclic;
     CASE Now.Kind OF
       MC__Kind#mc__Move:
-        IF IsReached AND Factor > 0.0 AND (PositionWindow <= 0.0 OR ABS(Lag) <= PositionWindow) THEN
+        IF IsReached AND Factor * Now.Limits.Velocity > 0.0
+           AND (PositionWindow <= 0.0 OR ABS(Lag) <= PositionWindow) THEN
           Finish();
         END_IF;
         IsReached := FALSE;
@@ -481,11 +483,15 @@ FUNCTION_BLOCK AXIS_REF
     ELSIF Share <> Factor THEN
       Factor := Share;
       IF Now.Kind = MC__Kind#mc__Move OR Now.Kind = MC__Kind#mc__Turn THEN
-        Path.Read(Stamp - Began);
-        IF Now.Kind = MC__Kind#mc__Move THEN Goal := Goal - Path.Far - Path.P; END_IF;
+        IF Now.Kind = MC__Kind#mc__Move THEN Goal := WayLeft(); END_IF;
         Plan(Path.PresentJerk());
       END_IF;
     END_IF;
+  END_METHOD
+
+  // Of a profile that ends at rest.
+  METHOD PRIVATE WayLeft : LREAL
+    WayLeft := Goal - Path.Far - Path.P;
   END_METHOD
 
   METHOD TakeProbe
@@ -766,8 +772,8 @@ FUNCTION_BLOCK AXIS_REF
     Adopt(Order, MC_AXIS_STATE#mcHoming);
   END_METHOD
 
-  // A profile on top of the coupling takes up what differs from it at first: for a gear the
-  // velocity, and for a cam the position too.
+  // A profile on top of the coupling takes up what differs from it at first: the velocity, and if
+  // it is locked the position too.
   METHOD PRIVATE StartCoupling : MC_ERROR
     VAR_IN_OUT Order : MC__Order; END_VAR
     VAR
@@ -796,29 +802,33 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
 
     Gap := Trial.Engage(Order) + Order.Target - (Phase + Shift);
-    Gap := Shortest(SEL(Order.Cam.SlaveAbsolute, Order.Target, Gap));
+    Gap := SEL(Order.Cam.SlaveAbsolute, Order.Target, Shortest(Gap));
     StartCoupling := MC_ERROR#mcErrorOffCam;
     IF NOT Order.RampsIn AND ABS(Gap) > MAX(PositionWindow, 1.0E-6) THEN RETURN; END_IF;
 
     Limits := Order.Limits;
-    IF IsCam THEN
-      IF Limits.Velocity = 0.0 THEN Limits.Velocity := MaxVelocity; END_IF;
-      IF Limits.Velocity = 0.0 THEN Limits.Velocity := ABS(SetVelocity - Trial.V); END_IF;
+    IF Order.IsLocked THEN
       Limits.Acceleration := MIN(Limits.Acceleration, Limits.Deceleration);
+      IF Limits.Velocity = 0.0 THEN Limits.Velocity := MaxVelocity; END_IF;
+      // No more than it takes to make up the gap at once.
+      IF Limits.Velocity = 0.0 THEN
+        Limits.Velocity := ABS(SetVelocity - Trial.V) + SQRT(Limits.Acceleration * ABS(Gap));
+      END_IF;
     ELSIF SetVelocity * Trial.V < 0.0 THEN
       Limits.Acceleration := MIN(Limits.Acceleration, Limits.Deceleration);
     ELSIF ABS(Trial.V) < ABS(SetVelocity) THEN
       Limits.Acceleration := Limits.Deceleration;
     END_IF;
     Limits.Deceleration := Limits.Acceleration;
-    HasRamp := Limits.Acceleration > 0.0 AND (Limits.Velocity > 0.0 OR NOT IsCam);
+    HasRamp := Limits.Acceleration > 0.0 AND (Limits.Velocity > 0.0 OR NOT Order.IsLocked);
     StartCoupling := MC_ERROR#mcErrorNoLimits;
     IF NOT HasRamp AND (ABS(Gap) > 1.0E-6 OR ABS(SetVelocity - Trial.V) > 1.0E-6) THEN RETURN; END_IF;
 
     StartCoupling := MC_ERROR#mcNoError;
     Coupling := Trial;
     Open(SEL(HasRamp, SetVelocity, Trial.V), SEL(HasRamp, SetAcceleration, Trial.A), Limits);
-    IF IsCam AND HasRamp THEN Path.Move(Gap); ELSE Path.Reach(0.0); END_IF;
+    Goal := SEL(HasRamp, 0.0, Gap);
+    IF Order.IsLocked AND HasRamp THEN Path.Move(Gap); ELSE Path.Reach(0.0); END_IF;
     Adopt(Order, MC_AXIS_STATE#mcSynchronizedMotion);
   END_METHOD
 
@@ -840,6 +850,7 @@ FUNCTION_BLOCK AXIS_REF
       Start(Next);
       Forget(Next);
     END_IF;
+    {VENDOR_AFTER}
     IF Wiring < MC__Wiring#mc__CyclicPosition THEN RETURN; END_IF;
 
     Cyclic := SEL(Wiring = MC__Wiring#mc__CyclicVelocity, 8, 9);

@@ -466,6 +466,7 @@ FUNCTION_BLOCK MC_CamIn
     Order.Master REF= Master;
     Order.Cam := CamTableID;
     Order.Cam.SlaveAbsolute := CamTableID.SlaveAbsolute AND StartMode <> MC_START_MODE#mcRelative;
+    Order.IsLocked := TRUE;
     Order.RampsIn := StartMode = MC_START_MODE#mcRampIn;
     Order.Target := SlaveOffset;
     Order.MasterOffset := MasterOffset;

@@ -8,6 +8,10 @@ FUNCTION_BLOCK MC__Coupling
     EndOfProfile : BOOL;
     // The master's place in the cam.
     X : LREAL;
+    // At an end of the cam, how far the master and the slave have gone beyond it.
+    Past, Ahead : LREAL;
+    // The slave's way in the cycles that `Engage` took off the master's place.
+    Lapped : LREAL;
   END_VAR
   VAR
     // Of the master and of the cam, when they were coupled.
@@ -34,7 +38,8 @@ FUNCTION_BLOCK MC__Coupling
       IF Order.Cam.MasterAbsolute THEN
         FirstX := FirstX + Order.OfMaster * Order.Master.SetPosition - First;
       END_IF;
-      IF Order.Cam.Periodic THEN MC__Wrap(FirstX, Length); END_IF;
+      Lapped := Order.Cam.Table.Points[Order.Cam.Table.Count].Slave - Order.Cam.Table.Points[1].Slave;
+      Lapped := Order.OfSlave * Lapped * TO_LREAL(MC__Wrap(FirstX, SEL(Order.Cam.Periodic, 0.0, Length)));
     END_IF;
     Follow(Order);
     FirstP := P;
@@ -82,10 +87,12 @@ FUNCTION_BLOCK MC__Coupling
       X := Far + P * Order.OfMaster + FirstX;
       Cycles := Cycles + MC__Wrap(X, Length);
       EndOfProfile := Cycles <> Cycle;
+      Past := SEL(Cycles < Cycle, X, X - Length) / Order.OfMaster;
       Cycle := Cycles;
     ELSE
       X := Far + P * Order.OfMaster + FirstX;
       EndOfProfile := X < 0.0 OR X >= Length;
+      Past := (X - LIMIT(0.0, X, Length)) / Order.OfMaster;
       X := LIMIT(0.0, X, Length);
       IF EndOfProfile THEN
         V := 0.0;
@@ -129,6 +136,10 @@ FUNCTION_BLOCK MC__Coupling
     Bend := (2.0 * C2 + U * (6.0 * C3 + U * (12.0 * C4 + U * 20.0 * C5))) / (Width * Width);
 
     Far := Order.OfSlave * (Cam.Points[Last].Slave - Cam.Points[1].Slave) * TO_LREAL(Cycles);
+    Ahead := 0.0;
+    IF EndOfProfile AND Order.Cam.Periodic THEN
+      Ahead := Order.OfSlave * (P - Cam.Points[SEL(Past * Order.OfMaster < 0.0, 1, Last)].Slave);
+    END_IF;
     P := Order.OfSlave * P - FirstP;
     A := Order.OfSlave * (Bend * V * V + Slope * A);
     V := Order.OfSlave * Slope * V;

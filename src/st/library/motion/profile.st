@@ -152,6 +152,7 @@ FUNCTION_BLOCK MC__Profile
     VAR_INPUT Velocity : LREAL; END_VAR
     Approach(Velocity);
     Keep(0.0);
+    Read(LTIME#0s);
   END_METHOD
 
   // Ends the plan at rest. The axis heads for its top velocity, and brakes at the one moment from
@@ -179,6 +180,7 @@ FUNCTION_BLOCK MC__Profile
     Ramp(0.0, Limits.Deceleration);
     P := Distance;
     Keep(0.0);
+    Read(LTIME#0s);
   END_METHOD
 
   METHOD Read

@@ -94,6 +94,8 @@ TYPE MC__Order : STRUCT
   Master : REFERENCE TO AXIS_REF;
   Cam : MC_CAM_ID;
   MasterOffset : LREAL;
+  // The slave makes up the way that it loses while it takes on the velocity.
+  IsLocked : BOOL;
   RampsIn : BOOL;
 END_STRUCT END_TYPE
 

@@ -1,9 +1,13 @@
 // What the axes of TwinCAT's Tc2_MC2 and of CODESYS's SM3_Basic have besides.
 
-{for standard}
-{define VENDOR_SETTINGS} (* None. *)
-{define VENDOR_OUTPUTS} (* None. *)
-{define VENDOR_METHODS} (* None. *)
+// A further definition adds to the text of a name.
+{define VENDOR_SETTINGS} (* Of a vendor: *)
+{define VENDOR_OUTPUTS} (* Of a vendor: *)
+{define VENDOR_STATE} (* Of a vendor: *)
+{define VENDOR_METHODS} (* Of a vendor: *)
+{define VENDOR_BEFORE} (* Of a vendor: *)
+{define VENDOR_AFTER} (* Of a vendor: *)
+{twincat codesys}{define VENDOR_BEFORE} ReadStatus();
 
 {for codesys}
 TYPE AXIS_REF_SM3 : AXIS_REF; END_TYPE
