@@ -24,7 +24,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | Clients | A call happens once, and only hosts make its id | [Calls](calls.md), [ids](ids.md), [the order of changes](order-of-changes.md) |
 | | A pulse is a property of its tag, and panels have one rule for conflicts | [Presses](presses.md), [panels](panel-conflicts.md) |
 | | The status says only what it has evidence for | [Proven status](proven-status.md) |
-| Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [the audit](audit.md) |
+| Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [simulated devices](device-simulator.md), [the audit](audit.md) |
 | | Tests wait for conditions, and CI starves no plant | [Steady tests](steady-tests.md), [CI in phases](ci-in-phases.md), [tests that changed](changed-tests.md) |
 
 [The index of bugs](bugs/README.md) lists each bug by state and area. The `.patch` files are designs that were built and measured, and lost to another.

@@ -78,6 +78,18 @@ TEST(CpuPlan, NoTwoCopiesSpinOnOneCpuAndNothingElseRunsWhereAThreadSpins) {
   }
 }
 
+TEST(CpuPlan, SimulatedDevicesGetCpusOfTheirOwnAndTheHostsDeviceThreadsGetRoom) {
+  plant::GenerateOptions options{
+      .hosts = 10, .controllers = "2ms=67,10ms=83,100ms=50", .standbys = 1};
+  const CpuPlan usual = plan_cpus(generated(options), first_cpus(32), true);
+  options.io = plant::IoKind::enip;
+  const CpuPlan plan = plan_cpus(generated(options), first_cpus(32), true);
+  EXPECT_GE(plan.devices.size(), 4U);
+  for (const os::CpuList& cpus : plan.hosts)
+    EXPECT_EQ(std::ranges::find_first_of(cpus, plan.devices), cpus.end());
+  EXPECT_GT(plan.work, usual.work);
+}
+
 TEST(CpuPlan, AnyPlantOnAnyMachineKeepsRealTimeLanesOffSpinningCpus) {
   for (const plant::GenerateOptions& options : std::initializer_list<plant::GenerateOptions>{
            {.hosts = 1, .controllers = "1ms=1"},

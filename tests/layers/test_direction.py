@@ -57,6 +57,10 @@ class Direction(unittest.TestCase):
                  if folder_of(header) not in allowed[folder_of(file)]]
         self.assertEqual(wrong, [])
 
+    def test_the_simulated_devices_use_nothing_of_the_drivers(self) -> None:
+        uses = {(folder_of(file), folder_of(header)) for file, header in includes()}
+        self.assertNotIn(("lab/devices", "device"), uses)
+
     def test_only_the_commands_use_the_lab(self) -> None:
         users = {file.split("/")[0] for file, header in includes() if header.startswith("lab/")}
         self.assertEqual(users, {"lab", "cli"})

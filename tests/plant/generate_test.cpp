@@ -67,8 +67,8 @@ TEST_F(Generate, StockDevicesTakeTheCouplersPlacesEachAtAnAddressOfItsOwn) {
         EXPECT_EQ(wiring, was.io.couplers[device.coupler]);
         EXPECT_TRUE(is_loopback(device.address) && ips.insert(device.address.ip).second);
         ASSERT_EQ(device.enip.has_value(), io == IoKind::enip);
-        if (io == IoKind::modbus) continue;
-        EXPECT_EQ(device.poll, std::max<Duration>(controller.period, 2ms));
+        EXPECT_EQ(device.poll, device.enip ? std::max<Duration>(controller.period, 2ms)
+                                           : controller.period * 3 / 2);
       }
     }
   }

@@ -119,7 +119,9 @@ void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterato
 void TerminalCheck::judge_age(const Event& event, const PastScan& scan) {
   const Instant sampled = scan.sampled[event.device];
   if (sampled == kNever) return;
-  const Duration poll = case_.controller.io.device_of(event.device)->poll;
+  const DeviceMap& device = *case_.controller.io.device_of(event.device);
+  // A Modbus device is also read after each scan.
+  const Duration poll = device.enip ? device.poll : std::min(device.poll, case_.period);
   deadlines_.aged({sampled, event.time}, kAgePeriods * case_.period + 2 * poll, 1);
 }
 

@@ -66,9 +66,10 @@ std::string StockIo::tables_of(const DrawnController& controller) {
       } else {
         text += fmt::format(
             "own_watchdog = \"{}\"\n[controller.device.modbus]\naddress = \"{}:5020\"\n"
+            "poll = \"{}\"\n"
             "read = {}\nwrite = {}\nwatchdog_register = 1000\n",
             format_duration(watchdog_at(period) + 2 * period), next_ip(),
-            blocks_of("input_registers", size.inputs),
+            format_duration(period * 3 / 2), blocks_of("input_registers", size.inputs),
             blocks_of("holding_registers", size.outputs));
       }
     }
