@@ -19,6 +19,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md), [a missing server](one-missing-server.md) |
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
+| | A primary changes its members, one at a time | [Members](members.md) |
 | Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [what has no fix](devices-without-a-fix.md) |
 | | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |
 | Clients | A call happens once, and only hosts make its id | [Calls](calls.md), [ids](ids.md), [the order of changes](order-of-changes.md) |

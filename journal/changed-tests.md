@@ -141,7 +141,7 @@ Two behaviours are weaker than in 0.5.0, both on the safe side: a field that tak
 - The tests of hosts that `--stopped` replaced are gone with that deploy: the module of the last disk, two tests of `test_late_etcd`, one of `test_odd_starts`, and the simulator's scripted ones of the last disk.
   `test_replaced_hosts` now tests the refusal, and the same changes in a running plant, with no `--force`.
 - The simulator excuses no plain resume. It excuses one that is refused and then forced, but only if one of two hosts was removed and a disk has failed. Its reshapes have numbered revisions.
-- Changes of seats that needed a stopped plant now need a stopped controller: `Reshape.WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun`.
+- Changes of seats that needed a stopped plant now need a stopped controller: `FixedSeats.WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun`.
 - A model that had not written these changes read the edited tests, and went through the deleted ones by name. Those of a last disk that fails after a *running* plant replaced one of two hosts had gone although the case remains, and a plain resume then lost the write.
   They are back in `TwoHostsTest`, for a log that is lost, cut or put back. The resume from the removed host's log now has `--force`. The other edits, and those for the proof of a deploy, are as strict as before.
 

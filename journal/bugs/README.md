@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 70
+## Open: 69
 
 ### Access
 
@@ -98,7 +98,6 @@
 - [Long scans still cost a line in a cut](long-scans-and-one-standby.md)
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
 - [Multicast and the primary fail in one period](multicast-and-primary-fail-together.md)
-- [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
@@ -120,7 +119,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 739
+## Closed: 740
 
 ### Access
 
@@ -362,6 +361,7 @@
 - [A fault named a line of the old revision](n77-fault-names-old-line.md)
 - [Writes landed on a tag that a deploy had withdrawn](n92-write-to-withdrawn-tag.md)
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
+- [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
 - [Going back to files started the first day's program](old-files-replace-a-deployed-program.md)

@@ -61,6 +61,7 @@ class FlatReader {
   explicit FlatReader(std::string_view bytes) : rest_(bytes) {}
 
   void operator()(auto&... parts) { (get(parts), ...); }
+  [[nodiscard]] std::string_view rest() const { return rest_; }
 
  private:
   template <typename Part>

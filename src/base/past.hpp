@@ -7,6 +7,9 @@
 
 namespace vplc {
 
+/// Two seats are half of four, so a copy and any one other seat keep the lease of stock devices.
+inline constexpr int kMostSeatsWithDevices = 4;
+
 /// A move is a change of hosts that no running controller took part in. Sets of seats have a bit
 /// for each number.
 struct Past {
@@ -22,7 +25,12 @@ struct Past {
   std::uint64_t successors = 0;
   /// No state from before this revision was stored with `after_power_loss = "restart"`.
   std::uint64_t restarts_since = 0;
+  /// Names the seats that it had before any changed live, and has their number in its last byte.
+  std::uint64_t founding = 0;
+  /// Its primary is to take its members to the seats of this layout.
+  bool seats_change = false;
 
+  [[nodiscard]] std::size_t founders() const { return founding & UINT8_MAX; }
   [[nodiscard]] std::uint64_t since(std::size_t seat) const {
     return seat < seated_since.size() ? seated_since[seat] : 0;
   }

@@ -144,6 +144,8 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.witnesses != 0) json["witnesses"] = seat.status.witnesses;
   if (seat.status.lacks_witness) json["lacks_witness"] = true;
   if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
+  if (seat.status.counted != 0) json["counted"] = seat.status.counted;
+  if (seat.status.seats_changing) json["seats_changing"] = true;
 }
 
 void from_json(const Json& json, SeatReport& seat) {
@@ -161,6 +163,8 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "witnesses", seat.status.witnesses);
   take_if_present(json, "lacks_witness", seat.status.lacks_witness);
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
+  take_if_present(json, "counted", seat.status.counted);
+  take_if_present(json, "seats_changing", seat.status.seats_changing);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "silent_links", seat.silent_links);

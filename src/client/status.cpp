@@ -77,6 +77,8 @@ ControllerStatus believe_primary(const plant::Controller& controller, const Witn
   if (!is_running(seat.state)) status.halts = seat.halts;
   status.cut_off_seats = seat.cut_off;
   status.witness_seats = seat.witnesses;
+  status.counted_seats = seat.counted;
+  status.seats_changing = seat.seats_changing;
   status.lacks_inputs = seat.lacks_inputs;
   status.lacks_witness = seat.lacks_witness;
   status.outputs_unknown = seat.outputs_unknown;
@@ -317,7 +319,7 @@ void note_unfit_seats(const plant::Plant& plant, PlantStatus& status) {
     status.hosts[host]->alarms.push_back(fmt::format(
         "{}{} would not outlive its death, with seats from when the plant had other hosts. {}",
         names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
-        plant::kHowToReseat));
+        plant::how_to_reseat(plant)));
   }
 }
 

@@ -190,6 +190,9 @@ struct ControllerStatus {
   std::optional<std::string> stops_with_rack;
   std::uint8_t cut_off_seats = 0;
   std::uint8_t witness_seats = 0;
+  /// As in its primary's replica::SeatStatus. 0 with no primary, or one of release 0.7.0.
+  std::uint8_t counted_seats = 0;
+  bool seats_changing = false;
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {
     return standbys.empty() ? std::nullopt : std::optional(standbys.front());

@@ -56,9 +56,9 @@ std::map<std::uint32_t, Place> places_on(const plant::Plant& plant, std::uint32_
     const auto seats = controller.numbered_seats();
     const auto seat = static_cast<wire::SeatIndex>(std::ranges::find(seats, host) - seats.begin());
     const std::uint32_t lane = plant::lane_of(plant.hosts[host], controller);
-    const std::string terms =
-        fmt::format("{} {} {} {} {}", seat, seats.size(), lane, plant.past_of(controller).move,
-                    plant::lasting_build_of(plant, controller));
+    const Past past = plant.past_of(controller);
+    const std::string terms = fmt::format("{} {} {} {} {}", seat, past.founders(), lane, past.move,
+                                          plant::lasting_build_of(plant, controller));
     places[controller.id] = {index, seat, lane, std::hash<std::string>{}(terms),
                              std::make_shared<IoMap>(controller.io)};
     places[controller.id].peers = peers_of(plant, controller);

@@ -73,6 +73,7 @@ std::vector<replica::SeatPlace> seat_places(const plant::Plant& plant,
     replica::SeatPlace& place = places.emplace_back();
     // An empty seat comes last.
     place.rank = std::ranges::find(controller.seats, index) - controller.seats.begin();
+    place.counted = !has_bit(controller.uncounted_seats, places.size() - 1);
     if (!index) continue;
     const plant::Host& host = plant.hosts[*index];
     // A rack is numbered by the first seat that is in it.
@@ -80,6 +81,7 @@ std::vector<replica::SeatPlace> seat_places(const plant::Plant& plant,
       return std::string_view(plant.hosts[other].rack);
     });
     place.lane = plant::lane_address(host, controller);
+    place.host = plant::controller_id(host.name);
     place.rack = first - controller.seats.begin();
     place.usual = place.rank <= controller.standbys;
     place.closed = has_bit(controller.closed_seats, places.size() - 1);

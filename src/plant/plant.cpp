@@ -75,6 +75,22 @@ std::uint32_t controller_id(std::string_view name) {
   return std::max<std::uint32_t>(1, XXH32(name.data(), name.size(), 0));
 }
 
+std::uint64_t Plant::founding_of(const std::vector<std::string>& host_names) {
+  std::uint64_t digest = 0;
+  for (const std::string& name : host_names) digest = XXH64(name.data(), name.size(), digest);
+  return digest << 8 | host_names.size();
+}
+
+Past Plant::past_of(const Controller& controller) const {
+  Past past = pasts.contains(controller.id) ? pasts.at(controller.id) : Past();
+  past.seats_change = controller.founding != 0;
+  std::vector<std::string> names;
+  for (const std::optional<std::uint32_t> host : controller.numbered_seats())
+    names.push_back(host ? hosts[*host].name : "");
+  past.founding = past.seats_change ? controller.founding : founding_of(names);
+  return past;
+}
+
 std::uint32_t lane_of(const Host& host, const Controller& controller) {
   return controller.id % host.cores * kPeriodClasses + controller.period_class;
 }

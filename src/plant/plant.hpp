@@ -124,8 +124,12 @@ struct Controller {
   std::uint8_t empty_seats = 0;
   /// The number of each of `seats`. Empty if they are in the order of their numbers.
   std::vector<std::uint8_t> seat_numbers;
-  /// A bit for each seat that is about to get another host, and so takes no copy.
+  /// A bit for each seat whose host is to leave it.
   std::uint8_t closed_seats = 0;
+  /// A bit for each seat that was no member when a deploy last looked.
+  std::uint8_t uncounted_seats = 0;
+  /// Past::founding. 0 until a seat has changed live.
+  std::uint64_t founding = 0;
   Links links;
   /// By the links that are needed to start. It is no part of the program.
   Ring ring;
@@ -214,9 +218,9 @@ struct Plant {
   /// The plant's, as of the revision. It is never below `rules`.
   Level level = kNewestLevel;
 
-  [[nodiscard]] Past past_of(const Controller& controller) const {
-    return pasts.contains(controller.id) ? pasts.at(controller.id) : Past();
-  }
+  [[nodiscard]] Past past_of(const Controller& controller) const;
+  /// For Past::founding, of seats with these hosts. An empty name stands for none.
+  static std::uint64_t founding_of(const std::vector<std::string>& host_names);
 
   /// Each throws InputError, which suggests a near name.
   [[nodiscard]] std::uint32_t host_index(std::string_view host_name) const;

@@ -9,7 +9,8 @@ namespace {
 wire::Digest fingerprint_of(const Spec& spec) {
   std::uint64_t digest = 0;
   const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
-  mix(spec.period.count(), spec.seats.size(), spec.terms, spec.past.move);
+  const std::size_t founders = spec.past.founding != 0 ? spec.past.founders() : spec.seats.size();
+  mix(spec.period.count(), founders, spec.terms, spec.past.move);
   for (const SegmentMap& segment : spec.io.segments) {
     const int count = count_bits(segment.couplers & spec.io.original());
     if (count > 0) mix(count);
@@ -143,13 +144,24 @@ void Context::take_offer(const Request& offer) {
 }
 
 void Context::move_seats(const std::vector<SeatPlace>& seats) {
-  VPLC_INVARIANT(seats.size() == spec.seats.size());
+  VPLC_INVARIANT(spec.seat < seats.size());
   spec.seats = seats;
+  members.arrange(spec, membership_);
   note_far_posts();
   wanted_standbys_ = std::max<std::size_t>(std::ranges::count_if(seats, &SeatPlace::usual), 2) - 1;
-  for (const SeatIndex seat : Bits(all_seats())) {
+  for (const SeatIndex seat : Bits(laid_out_seats())) {
     seat_channels_[seat] = channel_to(address_of(seat));
   }
+}
+
+void Context::swap_past(Past& past) {
+  std::swap(spec.past, past);
+  members.arrange(spec, membership_);
+}
+
+void Context::take_membership(const wire::Membership& membership) {
+  membership_ = membership;
+  members.arrange(spec, membership_);
 }
 
 Outbox::ChannelIndex Context::channel_to(Address lane) {

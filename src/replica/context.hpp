@@ -6,6 +6,7 @@
 #include "replica/levels.hpp"
 #include "replica/services.hpp"
 #include "replica/state/ledger.hpp"
+#include "replica/state/members.hpp"
 #include "schedule/timetable.hpp"
 
 namespace vplc::replica {
@@ -38,11 +39,27 @@ class Context {
   [[nodiscard]] Instant after_stall(Instant last_call) const {
     return schedule::after_stall(timing, services.recovery.last_stall(), last_call);
   }
-  [[nodiscard]] Address address_of(SeatIndex seat) const { return spec.seats[seat].lane; }
+  [[nodiscard]] Address address_of(SeatIndex seat) const {
+    return seat < spec.seats.size() ? spec.seats[seat].lane : Address();
+  }
   [[nodiscard]] Address address() const { return address_of(spec.seat); }
-  [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
+  /// Every number of the layout, whether or not its host is a member.
+  [[nodiscard]] std::uint64_t laid_out_seats() const { return bit(spec.seats.size()) - 1; }
+  /// The members. This seat may be none, and the layout may lack some.
+  [[nodiscard]] std::uint64_t all_seats() const { return members.all(); }
   [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
-  [[nodiscard]] bool closed() const { return spec.seats[spec.seat].closed; }
+  /// It hands on the copy that it has, as in a drain, and neither takes nor is given another.
+  [[nodiscard]] bool is_closed(SeatIndex seat) const { return !has_bit(members.open(), seat); }
+  [[nodiscard]] bool closed() const { return is_closed(spec.seat); }
+  /// Whether the layout gives that seat to the sender. Release 0.7.0 names no host.
+  [[nodiscard]] bool is_at(SeatIndex seat, const wire::Seating& sender) const {
+    return seat < spec.seats.size() && (sender.host == 0 || sender.host == spec.seats[seat].host);
+  }
+  [[nodiscard]] bool is_member(SeatIndex seat) const { return has_bit(members.present(), seat); }
+  /// The newest that it knows of, if that is of its layout.
+  [[nodiscard]] wire::Membership membership() const {
+    return members.are_known() ? membership_ : wire::Membership();
+  }
   /// The plant's, as far as this host knows. A rule that all copies must take up in the same scan
   /// goes by Ledger::level instead.
   [[nodiscard]] Level level() const { return levels.known(); }
@@ -55,7 +72,9 @@ class Context {
   // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.
 
   [[nodiscard]] std::uint64_t segment_posts() const { return bit(spec.io.segments.size()) - 1; }
-  [[nodiscard]] std::uint64_t witness_posts() const { return all_seats() << wire::kFirstWitness; }
+  [[nodiscard]] std::uint64_t witness_posts() const {
+    return laid_out_seats() << wire::kFirstWitness;
+  }
   [[nodiscard]] CouplerSet voters_at(wire::PostIndex post) const {
     return post >= wire::kFirstWitness ? only(kFirstWitnessVoter + post - wire::kFirstWitness)
                                        : spec.io.segments[post].couplers;
@@ -75,6 +94,8 @@ class Context {
   void to_seat(SeatIndex seat, Message message) {
     if constexpr (requires { message.ability; })
       message.ability = static_cast<wire::Ability>(levels.newest());
+    if constexpr (requires { message.seating; })
+      message.seating = {spec.seats[spec.seat].host, members.layout(), membership()};
     // An empty seat has no address. That of a host whose name has none is only a port.
     if (address_of(seat).ip != 0) services.outbox.post(seat_channels_[seat], spec.id, message);
   }
@@ -153,8 +174,11 @@ class Context {
 
   /// Takes up another edition, and any new couplers or addresses that come with it.
   void take_offer(const Request& offer);
-  /// Seats have other hosts or ranks now. Their number stays.
+  /// Takes up another layout, in which this seat has the same number.
   void move_seats(const std::vector<SeatPlace>& seats);
+  void swap_past(Past& past);
+  /// Only for Storage, which has it on disk.
+  void take_membership(const wire::Membership& membership);
 
   void note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys = {});
   void outline(Outline& lines, bool owns) const;
@@ -166,6 +190,7 @@ class Context {
   const wire::Digest fingerprint;
   Editions editions;
   Levels levels;
+  Members members;
   Services& services;
   Activity activity;
   /// The seat's. Null unless the controller has links, or no segments.
@@ -210,6 +235,7 @@ class Context {
   std::uint32_t outputs_end_ = 0;
   std::array<Outbox::ChannelIndex, wire::kMostGroups> group_channels_{};
   Audience audience_;
+  wire::Membership membership_;
 };
 
 }  // namespace vplc::replica

@@ -35,6 +35,7 @@ struct StartRecord {
   wire::Pedigree pedigree;
   wire::Holds holds;
   wire::DiskReceipt receipt;
+  wire::Membership membership;
 
   bool operator==(const StartRecord&) const = default;
 };

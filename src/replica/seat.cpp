@@ -33,6 +33,38 @@ void Seat::provide_exchange() {
   context_.exchange = exchange_.get();
 }
 
+void Seat::recount(const auto& change) {
+  const auto sets = [&] { return std::pair(context_.members.list(), context_.members.present()); };
+  const auto before = sets();
+  change();
+  if (context_.members.change_live() && sets() != before) starter_.count_anew();
+}
+
+void Seat::move_seats(const std::vector<SeatPlace>& seats) {
+  recount([&] { context_.move_seats(seats); });
+}
+
+void Seat::swap_past(Past& past) {
+  recount([&] { context_.swap_past(past); });
+}
+
+void Seat::hear_of_members(const wire::Membership& membership,
+                           const wire::Survey::Descent& sender) {
+  if (!membership || membership.founding != founding_of(context_.spec) ||
+      !membership.follows(context_.membership()))
+    return;
+  if (storage_.is_kin(sender)) {
+    if (membership.birth == sender.birth) hear_of(membership.since.epoch, sender.pedigree);
+  } else if (storage_.birth() != 0) {
+    return;
+  }
+  context_.levels.learn_of(Level::k0_8);
+  recount([&] { storage_.take_up(membership); });
+  // A later primary has done without it, and another host may get its number.
+  if (copy_ && !context_.is_member(context_.spec.seat) && copy_->epoch < membership.since.epoch)
+    drop_copy();
+}
+
 void Seat::move_senders(const Senders& senders) {
   // A link that a deploy removes is in use until the program has changed.
   for (const auto& [id, sender] : senders) context_.spec.senders[id] = sender;
@@ -62,6 +94,10 @@ bool Seat::handle(ByteView body, bool from_field, Instant arrived) {
   if constexpr (requires { message->post; }) {
     valid = is_post(message->post, message->present, from_field);
   } else if constexpr (requires { message->seat; }) {
+    // The sender's layout may have more seats.
+    if (valid && message->seat < kMaxSeats && message->seat >= context_.spec.seats.size() &&
+        context_.level() >= Level::k0_8)
+      return true;
     valid = valid && message->seat < context_.spec.seats.size();
   } else if constexpr (Message::kKind == wire::Kind::sync) {
     valid = valid && message->scan && is_other_seat(wire::seat_of(message->epoch)) &&
@@ -295,6 +331,10 @@ void Seat::on(const wire::Dismissed& dismissed, Instant /*arrived*/) {
 }
 
 void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
+  hear_of_members(survey.seating.membership, survey.descent);
+  if (!context_.is_at(survey.seat, survey.seating)) return;
+  // The report tells it who the members are.
+  if (!context_.is_member(survey.seat)) return report_to(survey);
   // A seat that has restarted asks at once, and its witness then has a new life.
   if (std::holds_alternative<Primary>(role_) &&
       has_bit(witnesses_among(copy_->roster().members()), survey.seat))
@@ -326,6 +366,8 @@ void Seat::consider_restart() {
 
 bool Seat::agrees_to(const wire::Survey& survey) const {
   if (survey.start == Epoch::none || is_busy_for(survey.seat)) return false;
+  const wire::Membership known = context_.membership();
+  if (known.birth == survey.descent.birth && known.follows(survey.seating.membership)) return false;
   const bool asker_knows = storage_.started() <= survey.known_start;
   if (survey.descent.birth != storage_.birth()) {
     return survey.descent.displaces || (asker_knows && !storage_.offered().scan);
@@ -340,6 +382,7 @@ bool Seat::is_busy_for(SeatIndex asker) const {
 
 void Seat::report_to(const wire::Survey& survey) {
   const bool willing = context_.serving();
+  const bool in_service = context_.services.presence == Presence::serving;
   const bool able = context_.editions.find(survey.edition.value) != nullptr;
   const bool would_start =
       willing && starter_.active() && !context_.services.platform.is_behind(context_.spec.id);
@@ -375,10 +418,18 @@ void Seat::report_to(const wire::Survey& survey) {
                                              .stored_epoch = stored.epoch,
                                              .stored_final = stored.final,
                                              .obeyed = obeyed,
-                                             .disk = disk});
+                                             .disk = disk,
+                                             .fit = in_service && able});
 }
 
 void Seat::on(const wire::Report& report, Instant arrived) {
+  hear_of_members(report.seating.membership,
+                  {.birth = report.disk.birth, .pedigree = report.disk.pedigree});
+  if (!context_.is_at(report.seat, report.seating)) return;
+  if (!context_.is_member(report.seat)) {
+    if (auto* primary = std::get_if<Primary>(&role_)) primary->on_outsider(report);
+    return;
+  }
   const bool is_kin = storage_.is_kin(report.disk);
   if (is_kin) hear_of(std::max(report.started, report.stored.epoch), report.disk.pedigree);
   if (is_other_seat(report.seat)) context_.services.paths.host_heard = arrived;
@@ -415,7 +466,8 @@ void Seat::on(const wire::Report& report, Instant arrived) {
 
 void Seat::on(const wire::Kept& kept, Instant /*arrived*/) {
   auto* primary = std::get_if<Primary>(&role_);
-  if (primary != nullptr && storage_.is_kin(kept.descent)) primary->on_kept(kept);
+  if (primary != nullptr && context_.is_member(kept.seat) && storage_.is_kin(kept.descent))
+    primary->on_kept(kept);
 }
 
 void Seat::on(const wire::Paths& paths, Instant arrived) {

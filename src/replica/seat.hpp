@@ -33,8 +33,8 @@ class Seat {
   void on_saved(const Checkpoint& checkpoint);
   void on_start_saved(const StartRecord& record) { storage_.on_start_saved(record); }
   void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
-  void move_seats(const std::vector<SeatPlace>& seats) { context_.move_seats(seats); }
-  void swap_past(Past& past) { std::swap(context_.spec.past, past); }
+  void move_seats(const std::vector<SeatPlace>& seats);
+  void swap_past(Past& past);
   void move_senders(const Senders& senders);
   /// A copy on a host that departs gives up to its primary, as if that had asked.
   void resign_if_departing();
@@ -71,6 +71,10 @@ class Seat {
   /// True if the epoch is of another run than the latest that this seat knows of. The seat of a
   /// lower one is told so. That of a higher one is asked for its pedigree.
   bool turns_away(Epoch epoch);
+  /// Takes up newer members than it knows, from a sender of that birth and pedigree.
+  void hear_of_members(const wire::Membership& membership, const wire::Survey::Descent& sender);
+  /// Makes a change after which other seats may count.
+  void recount(const auto& change);
   /// The controller may be lost. Only the seat with the newest state restarts it, so each must
   /// look.
   void consider_restart();

@@ -24,10 +24,14 @@ struct SeatPlace {
   std::uint32_t rack = 0;
   /// 0 for the usual primary, 1 for the usual standby, and so on. Seats need not agree on it.
   std::uint8_t rank = 0;
-  /// It hands on the copy that it has, as in a drain, and neither takes nor is given another.
+  /// Its host is to leave. See Members::open.
   bool closed = false;
   /// It has a copy while all is well. Their number, less the primary, is that of the standbys.
   bool usual = false;
+  /// As wire::HostId.
+  std::uint32_t host = 0;
+  /// It is a member, for a seat that has heard of no wire::Membership.
+  bool counted = true;
 };
 
 struct Sender {
@@ -51,7 +55,8 @@ struct Spec {
   /// Has the couplers of all its editions.
   IoMap io;
   Key coupler_key{};
-  /// By number. With a single seat the controller runs with no standby.
+  /// The layout, by number. With a single seat the controller runs with no standby.
+  /// Context::members says which of them count.
   std::vector<SeatPlace> seats;
   SeatIndex seat = 0;
   bool stop_on_standby_loss = false;

@@ -137,6 +137,9 @@ struct SeatStatus {
   Instant stop_marked_by;
   /// Its own disk may lack a write that was confirmed before it became the primary.
   bool writes_unsaved = false;
+  /// The seats that count in majorities, and whether one is coming or going.
+  std::uint8_t counted = 0;
+  bool seats_changing = false;
   /// Its program has not run since the run began, when only retained values came along.
   bool unrun = false;
 

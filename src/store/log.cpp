@@ -39,7 +39,9 @@ struct Record {
     full_start,
     /// And a receipt.
     receipted_start,
-    last = receipted_start
+    /// And a membership.
+    seated_start,
+    last = seated_start
   };
 
   Kind kind = Kind::start;
@@ -75,7 +77,8 @@ struct Record {
     if (m.kind == Kind::old_start) return io(m.start.started);
     if (m.kind == Kind::resumed_start) io(m.start.pedigree);
     if (m.kind >= Kind::full_start) io(m.start.pedigree, m.start.holds, m.move);
-    if (m.kind == Kind::receipted_start) io(m.start.receipt);
+    if (m.kind >= Kind::receipted_start) io(m.start.receipt);
+    if (m.kind == Kind::seated_start) io(m.start.membership);
     if (m.is_start()) {
       return io(m.start.started, m.start.abandoned, m.start.birth, m.memory, m.start.seats);
     }
@@ -90,10 +93,11 @@ struct Record {
 Record start_record(std::uint32_t controller, const Entry& entry) {
   const bool is_resumed = entry.on_disk.start.pedigree != wire::Pedigree();
   const bool is_full = entry.move != 0 || entry.on_disk.start.holds != wire::Holds();
-  return {.kind = entry.on_disk.start.receipt.cycle != 0 ? Record::Kind::receipted_start
-                  : is_full                              ? Record::Kind::full_start
-                  : is_resumed                           ? Record::Kind::resumed_start
-                                                         : Record::Kind::start,
+  return {.kind = entry.on_disk.start.membership           ? Record::Kind::seated_start
+                  : entry.on_disk.start.receipt.cycle != 0 ? Record::Kind::receipted_start
+                  : is_full                                ? Record::Kind::full_start
+                  : is_resumed                             ? Record::Kind::resumed_start
+                                                           : Record::Kind::start,
           .controller = controller,
           .start = entry.on_disk.start,
           .memory = static_cast<std::uint8_t>(entry.on_disk.start.memory),
@@ -147,7 +151,7 @@ void take_start(Entry& entry, const replica::StartRecord& record) {
 }
 
 void append(Bytes& batch, const Record& record) {
-  constexpr std::size_t kMostOtherBytes = 128;
+  constexpr std::size_t kMostOtherBytes = 256;
   const std::size_t start = batch.size();
   batch.resize(start + kMostOtherBytes + record.layout.size() + record.bytes.size() +
                record.ledger.size());
@@ -407,6 +411,7 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
 }
 
 void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {
+  if (record.membership) raise_level(Level::k0_8);
   Entry& entry = entry_of(controller, record.birth, record.pedigree);
   take_start(entry, record);
   append(batch_, start_record(controller, entry));

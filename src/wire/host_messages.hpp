@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/level.hpp"
+#include "wire/membership.hpp"
 #include "wire/message.hpp"
 #include "wire/pedigree.hpp"
 
@@ -260,6 +261,7 @@ struct Survey {
   /// The asker is about to make its run's first scan with no standby, so the seat is idle no more.
   bool goes_alone = false;
   Ability ability = kOwnAbility;
+  Seating seating;
 
   /// It asks the seat to record a start that this has already, to see whether its disk works.
   [[nodiscard]] bool tests_disk() const { return start != Epoch::none && start == known_start; }
@@ -267,6 +269,7 @@ struct Survey {
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.start, m.known_start, m.edition, m.descent, m.found_lost, m.goes_alone);
     io.added(m.ability);
+    io.added(m.seating);
   }
 };
 
@@ -379,6 +382,9 @@ struct Report {
   bool obeyed = false;
   Disk disk;
   Ability ability = kOwnAbility;
+  Seating seating;
+  /// Its host is in service and has the edition asked for, so it could become a member.
+  bool fit = false;
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.live, m.starting);
@@ -387,6 +393,8 @@ struct Report {
        m.obeyed, m.disk);
     io.added(m.disk.receipt);
     io.added(m.ability);
+    io.added(m.seating);
+    io.added(m.fit);
   }
 };
 

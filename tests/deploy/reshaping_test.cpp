@@ -40,6 +40,7 @@ class Reshape : public testing::Test {
 
   Reshaping change_to(const std::string& text) {
     plant::Plant next = read_beside(plant_, text, plant::every_controller);
+    next.level = level_;
     Reshaping change = reshape(plant_, placements_, next);
     placements_ = change.placements;
     const Revision revision{.description = text, .placements = placements_};
@@ -68,8 +69,15 @@ class Reshape : public testing::Test {
 
   Names seats() const { return placements_.at("line-0").seats; }
 
+  Level level_ = kNewestLevel;
   plant::Plant plant_;
   std::map<std::string, Placement> placements_;
+};
+
+/// Before an upgrade is committed. seating_test.cpp has what holds afterwards.
+class FixedSeats : public Reshape {
+ protected:
+  FixedSeats() { level_ = Level::k0_7; }
 };
 
 TEST_F(Reshape, AStoredBasedNumberIsStillItsBaseAndAComment) {
@@ -92,7 +100,7 @@ TEST_F(Reshape, NewControllersAndHostsMoveNothingElse) {
   for (const std::string& name : change.added) EXPECT_EQ(placements_.at(name).seats[0], "k");
 }
 
-TEST_F(Reshape, OnlyTheSeatsOfARemovedHostChange) {
+TEST_F(FixedSeats, OnlyTheSeatsOfARemovedHostChange) {
   begin(describe("abcdefghij", 100));
   const auto before = placements_;
   EXPECT_THAT(change_to(describe("abdefghij", 100)).need_stop, IsEmpty());
@@ -107,7 +115,7 @@ TEST_F(Reshape, OnlyTheSeatsOfARemovedHostChange) {
   }
 }
 
-TEST_F(Reshape, ASeatWithNoSuccessorKeepsItsNumber) {
+TEST_F(FixedSeats, ASeatWithNoSuccessorKeepsItsNumber) {
   begin(describe("abc", 1, "hosts = ['a', 'b', 'c']"));
   EXPECT_THAT(change_to(describe("bc", 1)).need_stop, IsEmpty());
   EXPECT_THAT(seats(), ElementsAre("", "b", "c"));
@@ -118,7 +126,7 @@ TEST_F(Reshape, ASeatWithNoSuccessorKeepsItsNumber) {
   EXPECT_EQ(change_to(describe("bcd", 1, "hosts = ['b', 'c', 'd']")).text, "");
 }
 
-TEST_F(Reshape, NewHostsNeverGetAMajorityOfSeatsAtOnce) {
+TEST_F(FixedSeats, NewHostsNeverGetAMajorityOfSeatsAtOnce) {
   begin(describe("abcde", 1));
   change_to(describe("abc", 1));
   EXPECT_THAT(change_to(describe("abxyz", 1)).need_stop, IsEmpty());
@@ -192,7 +200,7 @@ TEST_F(Reshape, TheSecondStandbyComesAndGoesWithNoStop) {
   EXPECT_EQ(shape_of(plant_, plant_.controllers[0]), shape);
 }
 
-TEST_F(Reshape, PinnedControllersAndThoseWithNoSpareDoNotMove) {
+TEST_F(FixedSeats, PinnedControllersAndThoseWithNoSpareDoNotMove) {
   begin(describe("abc", 12, "hosts = ['a', 'b', 'c']"));
   EXPECT_THAT(grow_to(describe("abcd", 12, "hosts = ['a', 'b', 'c']")), IsEmpty());
   begin(describe("ab", 12));
@@ -252,7 +260,7 @@ TEST_F(Reshape, TheTuningAndTheFirstHostBeyondLoopbackNeedAStop) {
   }
 }
 
-TEST_F(Reshape, WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun) {
+TEST_F(FixedSeats, WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun) {
   const std::string pair = describe("abcd", 1, "hosts = ['a', 'b']");
   const std::vector<std::tuple<std::string, std::string, bool>> changes{
       {describe("abc", 1), describe("ade", 1), true},
@@ -274,14 +282,14 @@ TEST_F(Reshape, WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun) {
   }
 }
 
-TEST_F(Reshape, NoCopyOutlivesARelocation) {
+TEST_F(FixedSeats, NoCopyOutlivesARelocation) {
   begin(describe("abc", 1, "hosts = ['a', 'b']"));
   change_to(describe("abc", 1, "hosts = ['a', 'c']"));
   EXPECT_THAT(seats(), ElementsAre("c", "a"));
   EXPECT_THAT(placements_.at("line-0").preferred(), ElementsAre("a", "c"));
 }
 
-TEST_F(Reshape, AControllerThatGivesUpItsStandbysStaysOnItsUsualPrimary) {
+TEST_F(FixedSeats, AControllerThatGivesUpItsStandbysStaysOnItsUsualPrimary) {
   begin(describe("abc", 1, "hosts = ['c', 'a', 'b']"));
   change_to(describe("abc", 1, "standbys = 0"));
   EXPECT_THAT(seats(), ElementsAre("c"));

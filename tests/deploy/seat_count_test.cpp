@@ -15,14 +15,16 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
 
-/// A host for each letter, and the controller "line", which has no couplers.
+/// A host for each letter, and the controller "line", which has no couplers. Its seats are fixed.
 plant::Plant plant_on(std::string_view hosts) {
   std::string text;
   for (const char host : hosts) {
     text += fmt::format("[[host]]\nname = '{}'\naddress = '127.0.0.{}:4100'\n", host, +host);
   }
   text += "[[controller]]\nname = 'line'\nperiod = '10ms'\nprogram = 'x.st'\n";
-  return plant::load_text("plant.toml", text, plant::every_controller);
+  plant::Plant plant = plant::load_text("plant.toml", text, plant::every_controller);
+  plant.level = Level::k0_7;
+  return plant;
 }
 
 struct Change {

@@ -20,6 +20,9 @@ class RelocatedTest(PlantCase):
         (self.folder / "line.st").write_text("PROGRAM P VAR RETAIN W : DINT; END_VAR ; END_PROGRAM")
         self.describe("abc")
         self.run_vplc("check", self.plant)
+        # Only a plant of 0.7.0 relocates, until its upgrade is committed.
+        (self.folder / "keys/plant.id").write_text("ab" * 16)
+        self.run_vplc("deploy", self.plant, "--stopped")
 
     def until_done(self, command, *words):
         self.wait_for(lambda: self.try_vplc(command, self.plant, *words).returncode == 0, command)

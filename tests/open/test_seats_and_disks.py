@@ -81,6 +81,10 @@ class ThreeHostsTest(DisksCase):
 
 
 class RelocationTest(MovesCase):
+    def lay_out(self):
+        super().lay_out()
+        self.stay_at_level_0_7()
+
     def test_a_controller_that_runs_where_it_was_takes_calls(self):
         """The relocation is recorded first, and reaches the hosts only once the line runs again."""
         data, revisions = self.folder / "data", self.folder / "revisions"

@@ -72,7 +72,9 @@ TEST_F(DirectDevices, RefuseWatchdogsThatCannotWork) {
 
 TEST_F(DirectDevices, NeedThreeHostsOrNoStandby) {
   EXPECT_THAT(objection(hosts(2) + controller() + device()), HasSubstr("Add a host"));
-  EXPECT_THAT(objection(hosts(4) + controller() + device()), HasSubstr("Name three"));
+  EXPECT_EQ(objection(hosts(6) + controller() + device()), "");
+  EXPECT_THAT(objection(hosts(6) + controller("hosts = ['h1', 'h2', 'h3', 'h4', 'h5']") + device()),
+              HasSubstr("three or four"));
   EXPECT_THAT(objection(hosts(3) + controller("standbys = 2") + device()),
               HasSubstr("one standby"));
   EXPECT_EQ(objection(hosts(4) + controller("hosts = ['h1', 'h2', 'h4']") + device()), "");

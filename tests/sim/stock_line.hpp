@@ -49,9 +49,10 @@ inline plant::Loaded compile() {
 
 using Tweak = std::function<void(plant::Controller&)>;
 
-inline Setup setup_of(std::uint64_t seed, Duration poll, const Tweak& tweak) {
+inline Setup setup_of(std::uint64_t seed, Duration poll, const Tweak& tweak,
+                      std::uint32_t hosts = 3) {
   static const plant::Loaded program = compile();
-  Setup setup = small_plant({.period = kPeriod, .coordinator = true}, seed);
+  Setup setup = small_plant({.hosts = hosts, .period = kPeriod, .coordinator = true}, seed);
   setup.programs = {program};
   IoMap& io = setup.plant.controllers[0].io;
   for (std::uint32_t number = 0; number < 2; ++number) {
@@ -78,7 +79,10 @@ inline std::uint32_t number_at(const StockDevice::Write& write, std::size_t offs
 class Line {
  public:
   explicit Line(std::uint64_t seed = 1, Duration poll = kPeriod * 3 / 2, const Tweak& tweak = {})
-      : world(setup_of(seed, poll, tweak)) {
+      : Line(setup_of(seed, poll, tweak), [](World&) {}) {}
+  /// `prepare` is called while the hosts are down.
+  Line(Setup setup, const std::function<void(World&)>& prepare) : world(std::move(setup)) {
+    prepare(world);
     world.start_hosts();
     EXPECT_TRUE(settles());
     EXPECT_FALSE(is_on(kMotor));

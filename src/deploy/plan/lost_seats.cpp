@@ -65,7 +65,8 @@ void mark_hosts(const Passage& passage, const Revision& last, Revision& next) {
       Moves& moves = next.moves[name];
       note_move(from, to, is_relocated && runs_before(passage, name, moves.moved_in), next.number,
                 moves);
-    } else if (!std::ranges::all_of(from, std::bind_front(has, to))) {
+    } else if (!passage.change.changes_seats_live &&
+               !std::ranges::all_of(from, std::bind_front(has, to))) {
       note_replacement(from, to, next.number, next.moves[name]);
     }
   }

@@ -1,10 +1,11 @@
 #include "deploy/plan/objections.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
+#include "base/bits.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/overload.hpp"
 #include "plant/placement/placement.hpp"
@@ -79,6 +80,42 @@ class Objections {
     }
   }
 
+  /// A step needs half of the members, and a host in service gives way only to one that is too.
+  void require_way(const std::string& name, const plant::Plant& to) {
+    const std::uint32_t index = plant_.controller_index(name);
+    const plant::Controller& old = plant_.controllers[index];
+    const plant::Controller& next = to.controllers[to.controller_index(name)];
+    std::vector<std::string_view> silent;
+    const std::uint8_t counted = status_.controllers[index].counted_seats;
+    for (const std::size_t seat : Bits(std::uint64_t{counted})) {
+      const std::optional<std::uint32_t> host = old.host_at(seat);
+      if (host && !status_.hosts[*host]) silent.push_back(plant_.hosts[*host].name);
+    }
+    if (2 * std::ssize(silent) > std::popcount(counted)) {
+      lines.insert(fmt::format(
+          "most hosts of {} do not answer: {}. Start one again, or an empty host under its name",
+          name, fmt::join(silent, ", ")));
+    }
+    const auto leaves_a_host = [&](std::uint32_t host) {
+      return !is_removed(host) && status_.hosts[host] &&
+             !has_bit(old.closed_seats, *old.seat_of(host)) &&
+             !next.seat_of(to.host_index(plant_.hosts[host].name));
+    };
+    if (!next.pinned || std::ranges::none_of(old.seats, leaves_a_host)) return;
+    for (const std::uint32_t host : next.seats) {
+      const auto known = std::ranges::find(plant_.hosts, to.hosts[host].name, &plant::Host::name);
+      const std::uint32_t at = known - plant_.hosts.begin();
+      if (known != plant_.hosts.end() &&
+          (old.seat_of(at) || (status_.hosts[at] && !status_.hosts[at]->draining)))
+        continue;
+      lines.insert(fmt::format(
+          "{} cannot move to {}, which is not in service. First {}", name, to.hosts[host].name,
+          known == plant_.hosts.end() ? "add that host by a deploy of its own, and start it"
+          : status_.hosts[at]         ? "run `vplc drain --undo`"
+                                      : "start that host"));
+    }
+  }
+
   /// A host takes its disk with it, so those that stay must have the confirmed writes.
   void require_saved(const std::string& name) {
     const std::uint32_t index = plant_.controller_index(name);
@@ -140,7 +177,8 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
   for (const std::string& name : change.reseated) {
     objections.require_running_elsewhere(name);
     objections.require_saved(name);
-    objections.require_hosts_of(name);
+    change.changes_seats_live ? objections.require_way(name, to)
+                              : objections.require_hosts_of(name);
   }
   for (const std::string& name : change.removed_hosts) {
     const std::uint32_t host = from.host_index(name);
@@ -148,12 +186,12 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
   }
   for (const plant::Controller& controller : to.controllers) {
     if (controller.restarts_unasked) objections.require_not_lost(controller);
-    if (!plant::is_unseated_by_one_death(to, controller)) continue;
+    if (change.changes_seats_live || !plant::is_unseated_by_one_death(to, controller)) continue;
     const auto old = std::ranges::find(from.controllers, controller.id, &plant::Controller::id);
     if (old == from.controllers.end() || plant::is_unseated_by_one_death(from, *old)) continue;
     objections.lines.insert(fmt::format(
         "{} would not outlive one host's death, since its {} seats cannot change while it runs. "
-        "Stop it first, with `vplc stop`{}",
+        "Run `vplc upgrade --commit` first, or stop it with `vplc stop`{}",
         controller.name, controller.numbered_seats().size(),
         change.removed_hosts.empty() ? "" : ", or add another host in the same deploy"));
   }

@@ -24,7 +24,9 @@ bool may_move(const plant::Plant& plant, const client::PlantStatus& status, std:
       !std::ranges::all_of(controller.seats, serves))
     return false;
   if (giver.empty()) return true;
-  const std::uint32_t host = plant.host_index(giver);
+  const auto known = std::ranges::find(plant.hosts, giver, &plant::Host::name);
+  if (known == plant.hosts.end()) return false;
+  const std::uint32_t host = known - plant.hosts.begin();
   // One of two standbys leaves once its seat is closed.
   if (seats == Seats::open && seen.standbys.size() > 1 && host != seen.primary) return true;
   const std::optional<client::HostReport>& report = status.hosts[host];
@@ -59,8 +61,8 @@ Rebalancing plan_rebalancing(const Reshaping& change, const plant::Plant& from,
   }
   // An added host may be yet to be set up, and these need three hosts to outlive a death.
   const auto must_wait = [&](const plant::Controller& each) {
-    return !change.added_hosts.empty() && each.seats.size() == 3 && each.standbys > 0 &&
-           (each.io.segments.empty() || each.stop_on_standby_loss);
+    return !change.changes_seats_live && !change.added_hosts.empty() && each.seats.size() == 3 &&
+           each.standbys > 0 && (each.io.segments.empty() || each.stop_on_standby_loss);
   };
   const auto share_out = [&](bool by_status) {
     return deploy::share_out(

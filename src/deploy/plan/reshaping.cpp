@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "deploy/plan/rewiring.hpp"
+#include "deploy/plan/seating.hpp"
 #include "deploy/revision/layout.hpp"
 #include "plant/keys/certificate.hpp"
 #include "plant/placement/placement.hpp"
@@ -48,6 +49,7 @@ class Planner {
         old_controllers_(by_name(from.controllers)),
         hosts_(by_name(to.hosts)),
         plan_{.placements = placements, .former_maps = cabinets.former_maps} {
+    plan_.changes_seats_live = std::min(from.level, to.level) >= Level::k0_8;
     for (const plant::Controller& controller : from.controllers) {
       class_of_[controller.period] = controller.period_class;
       for (const std::uint32_t host : controller.seats) ++seats_held_[from.hosts[host].name];
@@ -114,6 +116,84 @@ class Planner {
 
     Placement& placement = found->second;
     const Placement fresh = placement_of(to_, controller);
+    if (!plan_.changes_seats_live) {
+      placement = under_fixed_seats(controller, placement, fresh);
+    } else {
+      placement =
+          is_new ? returned(controller, placement, fresh) : reseated(controller, placement, fresh);
+    }
+    const auto index_of = [&](const std::string& host) {
+      return hosts_.at(host) - to_.hosts.data();
+    };
+    put_by(placement, index_of, controller);
+    return true;
+  }
+
+  /// The placement that its primary can take a running controller to.
+  Placement reseated(const plant::Controller& controller, const Placement& old,
+                     const Placement& fresh) {
+    const Names had = old.preferred();
+    Names hosts = fresh.pinned.empty() ? had : fresh.pinned;
+    for (std::string& host : hosts) {
+      if (!hosts_.contains(host)) host.clear();
+    }
+    // A successor takes the rank of the host that it follows.
+    hosts.resize(std::max(hosts.size(), fresh.seats.size()));
+    for (std::string& host : hosts) {
+      if (host.empty() && hosts.size() - std::ranges::count(hosts, "") < fresh.seats.size())
+        host = successor(hosts, {});
+    }
+    std::erase(hosts, "");
+    hosts.resize(fresh.seats.size());
+    Placement ranked{hosts};
+    if (fresh.pinned.empty()) part_racks(ranked, 1);
+    if (fresh.pinned.empty() && controller.standbys > 1 && hosts != had) part_racks(ranked, 2);
+    Placement next = timed(controller, arrived_at(old, ranked.preferred()), fresh);
+    if (!keeps_hosts(old, hosts)) plan_.reseated.push_back(controller.name);
+    note_hosts(controller.name, old, next);
+    return next;
+  }
+
+  /// No primary can take it anywhere, so other hosts than it had are a move.
+  Placement returned(const plant::Controller& controller, const Placement& old,
+                     const Placement& fresh) {
+    const Names had = old.preferred();
+    const bool has_hosts =
+        std::ranges::all_of(had, [&](const auto& host) { return hosts_.contains(host); });
+    const bool fits = fresh.pinned.empty() ? (had.size() > 1) == (fresh.seats.size() > 1)
+                                           : std::ranges::is_permutation(had, fresh.pinned);
+    Placement next = has_hosts && fits ? timed(controller, old, fresh) : relocated(old, fresh);
+    if (!fresh.pinned.empty()) next.prefer(fresh.pinned);
+    if (!keeps_hosts(old, next.seats)) plan_.bereft.push_back(controller.name);
+    return next;
+  }
+
+  /// Gives it all that is no matter of seats.
+  Placement timed(const plant::Controller& controller, Placement next, const Placement& fresh) {
+    const auto old = old_controllers_.find(controller.name);
+    next.pinned = fresh.pinned;
+    if (old != old_controllers_.end() && old->second->period == controller.period) return next;
+    next.period_class = fresh.period_class;
+    next.phase_ns = fresh.phase_ns;
+    return next;
+  }
+
+  void note_hosts(const std::string& controller, const Placement& from, const Placement& to) {
+    note_preference(controller, from, to);
+    if (from.founding != to.founding && from.seats == to.seats)
+      plan_.text += fmt::format("> controller {}: its empty seats cease to count\n", controller);
+    for (const std::string& host : from.preferred()) {
+      if (!has(to.seats, host)) ++seats_lost_[host];
+    }
+    for (const std::string& host : to.preferred()) {
+      if (!has(from.seats, host)) ++seats_gained_[host];
+    }
+  }
+
+  /// For a plant at Level::k0_7, where a running controller keeps its number of seats.
+  Placement under_fixed_seats(const plant::Controller& controller, const Placement& placement,
+                              const Placement& fresh) {
+    const bool is_new = !old_controllers_.contains(controller.name);
     const std::optional<Names> seats = succeed(placement, fresh);
     Placement next =
         seats ? continued(controller, placement, fresh, *seats) : relocated(placement, fresh);
@@ -123,12 +203,7 @@ class Planner {
       plan_.relocated.push_back(controller.name);
       plan_.reseated.push_back(controller.name);
     }
-    placement = std::move(next);
-    const auto index_of = [&](const std::string& host) {
-      return hosts_.at(host) - to_.hosts.data();
-    };
-    put_by(placement, index_of, controller);
-    return true;
+    return next;
   }
 
   /// The placement in which `seats` have succeeded the old ones.
@@ -136,10 +211,9 @@ class Planner {
                       const Placement& fresh, const Names& seats) {
     const bool is_new = !old_controllers_.contains(controller.name);
     if (!is_new) note_succession(controller.name, placement.seats, seats);
-    const bool keeps_time =
-        !is_new && old_controllers_.at(controller.name)->period == controller.period;
-    const Placement& timing = keeps_time ? placement : fresh;
-    Placement next{seats, fresh.pinned, timing.period_class, timing.phase_ns, placement.order};
+    Placement next =
+        timed(controller, {seats, {}, placement.period_class, placement.phase_ns, placement.order},
+              fresh);
     if (!fresh.pinned.empty() && fresh.pinned != placement.pinned) {
       next.prefer(fresh.pinned);
     }
@@ -288,6 +362,10 @@ class Planner {
           fmt::format("  seats {} that {}: {}\n", old.empty() ? "with no host" : "of " + old,
                       next.empty() ? "stay empty" : "go to " + next, count);
     }
+    for (const auto& [host, count] : seats_lost_)
+      plan_.text += fmt::format("  seats that {} gives up: {}\n", host, count);
+    for (const auto& [host, count] : seats_gained_)
+      plan_.text += fmt::format("  seats that go to {}: {}\n", host, count);
     auto gone = old_controllers_;
     for (plant::Controller& controller : to_.controllers) {
       const auto old = gone.extract(controller.name);
@@ -385,6 +463,9 @@ class Planner {
   std::map<std::string, std::size_t> seats_held_;
   /// How many seats pass from one host to another.
   std::map<std::pair<std::string, std::string>, std::size_t> successions_;
+  /// By host.
+  std::map<std::string, std::size_t> seats_lost_;
+  std::map<std::string, std::size_t> seats_gained_;
   bool reopens_ = false;
   Reshaping plan_;
 };

@@ -20,7 +20,9 @@ struct Reshaping {
   std::vector<std::string> bereft;
   /// Its build changes, so its run has to end.
   std::vector<std::string> rebuilt;
-  /// One of its seats gets another host, or none.
+  /// Primaries add and remove seats. See seating.hpp. Then none is resized or relocated.
+  bool changes_seats_live = false;
+  /// It loses a host, or at Level::k0_7 gains one.
   std::vector<std::string> reseated;
   /// It gets more or fewer seats. Each is also among the two above.
   std::vector<std::string> resized;

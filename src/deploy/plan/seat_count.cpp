@@ -32,7 +32,7 @@ std::vector<std::string> warn_of_seat_counts(const plant::Plant& plant) {
     warnings.push_back(
         fmt::format("{}{} {}, with seats from when the plant had other hosts. {}", names.front(),
                     names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "", drawback,
-                    plant::kHowToReseat));
+                    plant::how_to_reseat(plant)));
   }
   return warnings;
 }

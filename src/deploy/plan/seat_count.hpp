@@ -1,4 +1,4 @@
-// A controller keeps its number of seats while it runs, whatever hosts come and go.
+// At Level::k0_7 a controller keeps its number of seats while it runs, whatever hosts come and go.
 #pragma once
 
 #include "client/status.hpp"

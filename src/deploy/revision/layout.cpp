@@ -34,6 +34,8 @@ void put_by(const Placement& placement, const IndexOfHost& index_of_host,
   controller.seat_numbers.clear();
   controller.empty_seats = 0;
   controller.closed_seats = placement.closed;
+  controller.uncounted_seats = placement.uncounted;
+  controller.founding = placement.founding;
   for (std::size_t rank = 0; rank < placement.seats.size(); ++rank) {
     const std::size_t seat = placement.order.empty() ? rank : placement.order[rank];
     if (placement.seats[seat].empty()) {
@@ -58,7 +60,9 @@ IoMap with_addresses(IoMap stored, const IoMap& described) {
 
 Placement placement_of(const plant::Plant& plant, const plant::Controller& controller) {
   Placement placement{.period_class = controller.period_class,
-                      .phase_ns = controller.phase.count()};
+                      .phase_ns = controller.phase.count(),
+                      .uncounted = controller.uncounted_seats,
+                      .founding = controller.founding};
   for (const std::optional<std::uint32_t> host : controller.numbered_seats()) {
     placement.seats.push_back(host ? plant.hosts[*host].name : "");
   }

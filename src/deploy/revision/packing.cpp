@@ -53,10 +53,27 @@ std::string flat_of(const auto& part) {
   return std::move(writer.bytes);
 }
 
+/// These follow the rest, and are empty until a seat has changed live. Release 0.7.0 lacks them.
+std::string live_seats_of(const Placement& placement) {
+  return placement.founding != 0 ? flat_of(placement.founding) + flat_of(placement.uncounted) : "";
+}
+
+std::string live_seats_of(const Revision& revision) {
+  std::map<std::string, std::string> all;
+  for (const auto& [name, placement] : revision.placements) {
+    if (placement.founding != 0) all[name] = live_seats_of(placement);
+  }
+  return all.empty() ? "" : flat_of(all);
+}
+
+void take_live_seats(std::string_view flat, Placement& placement) {
+  if (!flat.empty()) FlatReader<Bulk>{flat}(placement.founding, placement.uncounted);
+}
+
 }  // namespace
 
 std::string flatten(const Revision& revision) {
-  return flat_of(revision);
+  return flat_of(revision) + live_seats_of(revision);
 }
 
 std::string flatten(const Sources& sources) {
@@ -64,7 +81,7 @@ std::string flatten(const Sources& sources) {
 }
 
 std::string flatten(const Placement& placement) {
-  return flat_of(placement);
+  return flat_of(placement) + live_seats_of(placement);
 }
 
 void require_room(std::size_t bytes) {
@@ -101,7 +118,11 @@ std::string unpack(std::string_view packed) {
 }
 
 void unflatten(std::string_view flat, Revision& revision) {
-  FlatReader<Bulk>{flat}(revision);
+  FlatReader<Bulk> reader{flat};
+  reader(revision);
+  std::map<std::string, std::string> live_seats;
+  if (!reader.rest().empty()) reader(live_seats);
+  for (const auto& [name, part] : live_seats) take_live_seats(part, revision.placements[name]);
 }
 
 void unflatten(std::string_view flat, Sources& sources) {
@@ -109,7 +130,9 @@ void unflatten(std::string_view flat, Sources& sources) {
 }
 
 void unflatten(std::string_view flat, Placement& placement) {
-  FlatReader<Bulk>{flat}(placement);
+  FlatReader<Bulk> reader{flat};
+  reader(placement);
+  take_live_seats(reader.rest(), placement);
 }
 
 std::string layout_digest(const Revision& revision) {
@@ -120,6 +143,7 @@ std::string layout_digest(const Revision& revision) {
   }
   for (const auto& [name, moves] : revision.moves)
     writer(name, moves.move, moves.replaced_in, moves.restarts_since);
+  writer.bytes += live_seats_of(revision);
   if (revision.level != Level::k0_7) writer(revision.level, revision.rules);
   return hex_digest(writer.bytes);
 }

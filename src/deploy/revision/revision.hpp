@@ -42,11 +42,15 @@ struct Placement {
   std::vector<std::uint8_t> order;
   /// See plant::Controller::closed_seats.
   std::uint8_t closed = 0;
+  /// See plant::Controller::uncounted_seats and founding.
+  std::uint8_t uncounted = 0;
+  std::uint64_t founding = 0;
 
   /// The hosts, best first.
   [[nodiscard]] std::vector<std::string> preferred() const;
   /// Puts the seats in the order of `hosts`, which has them all. Empty ones go last.
   void prefer(const std::vector<std::string>& hosts);
+  bool operator==(const Placement&) const = default;
 };
 
 inline constexpr std::uint32_t kRelease = 7;

@@ -147,6 +147,8 @@ void keep_seats(const Revision& last, const plant::Plant& local, Revision& descr
     if (found == described.placements.end() || found->second.pinned != old.pinned) continue;
     found->second.seats = old.seats;
     found->second.order = old.order;
+    found->second.uncounted = old.uncounted;
+    found->second.founding = old.founding;
   }
 }
 

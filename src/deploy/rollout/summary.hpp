@@ -13,6 +13,8 @@ struct Outcome {
   /// See Rollout for these two.
   std::vector<std::string> absent;
   std::map<std::string, std::string> unproven;
+  /// See seat_changes.hpp.
+  std::map<std::string, std::vector<std::string>> unmoved;
 };
 
 void summarize(const Proposal& proposal, const Outcome& outcome);

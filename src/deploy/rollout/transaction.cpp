@@ -16,6 +16,7 @@
 #include "deploy/rollout/fresh_faults.hpp"
 #include "deploy/rollout/given_up.hpp"
 #include "deploy/rollout/review.hpp"
+#include "deploy/rollout/seat_changes.hpp"
 #include "deploy/rollout/shipping.hpp"
 #include "deploy/rollout/stopped_seats.hpp"
 #include "deploy/rollout/summary.hpp"
@@ -91,6 +92,7 @@ class Transaction {
     if (!options_.stopped)
       require_no_fresh_faults(proposal_.before, earlier, proposal_.after, unchanged, changed_at_);
     if (options_.keep_revisions > 0) delete_old_revisions();
+    require_all_moved(outcome_.unmoved);
     return outcome_.unproven.empty() ? Result::done : Result::only_recorded;
   } catch (const ArchiveDown& error) {
     // A full etcd still deletes, and nothing else can make room.
@@ -216,8 +218,14 @@ class Transaction {
     require_forces_kept(proposal_);
     proposal_.wanted.given_up = give_up_devices(proposal_);
     release_devices();
-    vacate_seats();
+    if (!proposal_.change.changes_seats_live) vacate_seats();
     carry_out(proposal_.rebalancing.moves, proposal_.wanted.placements, proposal_.after);
+    if (proposal_.change.changes_seats_live && !options_.stopped) {
+      outcome_.unmoved = change_seats(proposal_, status, [&](Revision step) {
+        record(std::move(step));
+        return outcome_.revision;
+      });
+    }
     annotate_wanted(status);
     record_wanted();
     if (!proposal_.places.empty()) forget_places(local_);
@@ -285,9 +293,9 @@ class Transaction {
     }
   }
 
-  /// A seat may get another host only once no primary would give it a copy, so a revision of its
-  /// own closes those seats first. A failure then cancels moves, or the whole deploy if it removes
-  /// a host.
+  /// At Level::k0_7, a seat may get another host only once no primary would give it a copy, so a
+  /// revision of its own closes those seats first. A failure then cancels moves, or the whole
+  /// deploy if it removes a host.
   void vacate_seats() {
     const Reshaping& change = proposal_.change;
     std::map<std::string, Placement> placements = proposal_.running.placements;

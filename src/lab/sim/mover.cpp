@@ -19,6 +19,7 @@ bool Mover::deploy(std::uint64_t hosts, std::uint64_t gone) {
   plant::Controller controller = whole_.controllers[0];
   const std::string name = controller.name;
   plant::Plant after{.tuning = whole_.tuning, .fields = whole_.fields};
+  after.level = Level::k0_7;
   controller.pinned = true;
   controller.seats.clear();
   for (const std::size_t host : Bits((bit(world_.host_count()) - 1) & ~gone)) {

@@ -1,5 +1,5 @@
 // An operator who relocates, removes and brings back the first controller, and replaces its hosts.
-// It makes revisions as `vplc deploy` does. Sets of hosts have a bit for each.
+// It makes revisions as `vplc deploy` does at Level::k0_7. Sets of hosts have a bit for each.
 #pragma once
 
 #include "deploy/revision/revision.hpp"

@@ -64,6 +64,7 @@ plant::Plant Reshaper::read(Description description) const {
   for (const std::size_t index : Bits(description.controllers)) {
     plant.controllers.emplace_back(whole_.controllers[index]).seats.clear();
   }
+  plant.level = Level::k0_7;
   plant::assign_seats(plant);
   return plant;
 }

@@ -1,5 +1,6 @@
 // An operator who keeps changing a small plant's description, in the steps of `vplc deploy` and by
-// its own rules for what may change when. The setup's plant has all that can ever be described.
+// its own rules for what may change when at Level::k0_7, where seats are fixed. The setup's plant
+// has all that can ever be described.
 #pragma once
 
 #include "deploy/plan/rebalance.hpp"

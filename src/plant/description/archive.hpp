@@ -45,11 +45,11 @@ void visit_members(Part& part, auto& io) {
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,
            given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, watchdogs,
-           field, model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] =
-        part;
+           field, model, seats, source_line, pinned, empty, numbers, closed, uncounted, founding,
+           links, ring, flows] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
        standbys, stop, restarts, cost, bytes, wiring, watchdogs, field, model, seats, source_line,
-       pinned, empty, numbers, closed, links, ring, flows);
+       pinned, empty, numbers, closed, uncounted, founding, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, st::Dialect>) {
     auto& [addresses, wired_tags, rules, tool, order, strings] = part;
     io(addresses, wired_tags, rules, tool, order, strings);

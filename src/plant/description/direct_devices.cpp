@@ -9,7 +9,7 @@
 namespace vplc::plant {
 
 void check_direct(const Value& where, const Table& table, Controller& controller,
-                  std::size_t hosts) {
+                  const Plant& plant) {
   if (const auto field = table.find("field"))
     field->refuse("a controller that drives its devices itself has no 'field'");
   if (const auto model = table.find("model"))
@@ -20,12 +20,19 @@ void check_direct(const Value& where, const Table& table, Controller& controller
         "witness");
   }
   controller.standbys = std::min(controller.standbys, 1U);
-  if (controller.standbys == 0 || (controller.pinned ? controller.seats.size() : hosts) == 3)
+  const std::size_t hosts = plant.hosts.size();
+  const std::size_t seats = controller.pinned ? controller.seats.size() : hosts;
+  const bool has_spare = plant.rules >= Level::k0_8;
+  if (controller.standbys == 0 || seats == 3 ||
+      (has_spare && (controller.pinned ? seats == kMostSeatsWithDevices : seats > 3)))
     return;
   table.find("hosts").value_or(where).refuse(
-      fmt::format("a controller that drives its devices itself needs exactly three hosts, since "
+      fmt::format("a controller that drives its devices itself needs {} hosts, since "
                   "devices cast no vote. {}",
-                  hosts < 3 ? "Add a host, or set 'standbys = 0'" : "Name three in 'hosts'"));
+                  has_spare ? "three or four" : "exactly three",
+                  hosts < 3   ? "Add a host, or set 'standbys = 0'"
+                  : has_spare ? "Name so many in 'hosts', or leave that key out"
+                              : "Name three in 'hosts'"));
 }
 
 void check_direct_addresses(const Plant& plant) {

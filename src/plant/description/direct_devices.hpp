@@ -8,7 +8,7 @@ namespace vplc::plant {
 
 /// Refuses keys and hosts that cannot work for such a controller, in a plant of so many hosts.
 void check_direct(const Value& where, const Table& table, Controller& controller,
-                  std::size_t hosts);
+                  const Plant& plant);
 
 /// Throws InputError if another controller uses the address of such a device too.
 void check_direct_addresses(const Plant& plant);

@@ -110,6 +110,8 @@ Controller outline_of(const Controller& controller) {
           .empty_seats = controller.empty_seats,
           .seat_numbers = controller.seat_numbers,
           .closed_seats = controller.closed_seats,
+          .uncounted_seats = controller.uncounted_seats,
+          .founding = controller.founding,
           .ring = controller.ring,
           .flows = controller.flows};
 }

@@ -237,7 +237,7 @@ class Reader {
     if (const auto field = table.find("field")) {
       controller.field = look_up(*field, &Plant::field_index);
     }
-    if (controller.io.is_direct()) check_direct(value, table, controller, plant_.hosts.size());
+    if (controller.io.is_direct()) check_direct(value, table, controller, plant_);
     read_model(table, controller);
     // With no couplers a witness decides who is primary, and no rack may take it and a copy too.
     if (controller.io.segments.empty() && !table.find("standbys") && racks_.size() < 4) {

@@ -30,8 +30,7 @@ std::size_t seats_due(const Plant& plant, const Controller& controller);
 /// calls, which would not be so with those that are due.
 bool is_unseated_by_one_death(const Plant& plant, const Controller& controller);
 /// What to do about that.
-inline constexpr std::string_view kHowToReseat =
-    "Stop it, run `vplc deploy --rebalance`, and then resume and start it";
+std::string_view how_to_reseat(const Plant& plant);
 
 /// For controllers that have two hosts, a sentence for each way in which one fault would stop one
 /// in spite of its standby.

@@ -26,6 +26,10 @@ constexpr std::size_t kSpareHosts = 12;
 constexpr double kUsualServed = 2;
 constexpr double kMostServed = 3;
 
+std::size_t most_seats(const Controller& controller) {
+  return controller.io.is_direct() ? kMostSeatsWithDevices : kPlacedSeats;
+}
+
 Hosts make_ring(const std::vector<Host>& hosts) {
   std::map<std::string_view, std::map<std::string_view, std::uint32_t>> racks;
   for (std::uint32_t host = 0; host < hosts.size(); ++host) {
@@ -261,7 +265,7 @@ class Seating {
     }
     Hosts candidates = circle.spares;
     std::erase(candidates, seats[1]);
-    while (!candidates.empty() && seats.size() < kPlacedSeats) {
+    while (!candidates.empty() && seats.size() < most_seats(controller)) {
       const std::uint32_t host = least(candidates, [&](std::uint32_t each) {
         const auto in_its_rack = std::ranges::count_if(
             seats, [&](std::uint32_t seat) { return hosts_[seat].rack == hosts_[each].rack; });
@@ -284,17 +288,22 @@ class Seating {
 
 std::size_t seats_due(const Plant& plant, const Controller& controller) {
   if (controller.pinned) return controller.seats.size();
-  return controller.standbys == 0 ? 1 : std::min(plant.hosts.size(), kPlacedSeats);
+  return controller.standbys == 0 ? 1 : std::min(plant.hosts.size(), most_seats(controller));
 }
 
 bool is_unseated_by_one_death(const Plant& plant, const Controller& controller) {
   const std::size_t hosts = controller.seats.size();
-  const std::size_t empty = std::popcount(controller.empty_seats);
+  const std::size_t empty = controller.founding == 0 ? std::popcount(controller.empty_seats) : 0;
   const bool keeps_majority = 2 * (hosts - 1) > hosts + empty;
   // Of two hosts, either goes on with the couplers' votes.
   const bool needs_three =
       empty > 0 || controller.stop_on_standby_loss || controller.io.segments.empty();
   return !keeps_majority && needs_three && seats_due(plant, controller) >= 3;
+}
+
+std::string_view how_to_reseat(const Plant& plant) {
+  return plant.level >= Level::k0_8 ? "Run `vplc deploy`, which gives it others while it runs"
+                                    : "Run `vplc upgrade --commit`, and then `vplc deploy`";
 }
 
 void assign_seats(Plant& plant, Partners partners) {

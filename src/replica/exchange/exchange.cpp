@@ -42,7 +42,7 @@ void Exchange::relay(wire::Want want, const Copy* copy) {
   const bool is_for_primary = want.urgency == wire::Urgency::unanswered || want.list.empty();
   if (!is_for_primary || want.relay != wire::kNoSeat) return;
   want.relay = context_.spec.seat;
-  for (const SeatIndex seat : Bits(context_.other_seats())) {
+  for (const SeatIndex seat : Bits(context_.other_seats() & context_.laid_out_seats())) {
     // A seat with no part in the run can only guess.
     const bool may_own = copy != nullptr && copy->has_base() ? seat == wire::seat_of(copy->epoch)
                                                              : context_.spec.seats[seat].usual;

@@ -247,8 +247,8 @@ Roster Samples::propose(const Image& image, CouplerSet couplers, Cycle cycle,
   if (has_couplers) {
     keep_a_majority(roster, heard, cycle, members);
   } else {
-    for (const SeatIndex seat :
-         Bits(choose_witnesses(context_.spec, witness, answering_witnesses(cycle), copies))) {
+    for (const SeatIndex seat : Bits(choose_witnesses(context_.spec, context_.members, witness,
+                                                      answering_witnesses(cycle), copies))) {
       roster.set(kFirstWitnessVoter + seat, witnesses_[seat].life);
     }
   }
@@ -305,12 +305,24 @@ void Samples::keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle,
   roster.set_abstaining(roster.members() & ~heard);
 }
 
+/// A seat that is about to leave votes only in place of one that stays and is silent.
+std::uint64_t Samples::witness_seats() const {
+  const Members& members = context_.members;
+  if (!members.change_live()) return members.all();
+  std::uint64_t silent = 0;
+  for (const SeatIndex seat : Bits(members.open())) {
+    if (witnesses_[seat].life == 0 || witnesses_[seat].unanswered > 1) silent |= bit(seat);
+  }
+  const bool are_enough = silent == 0 || std::popcount(members.open() & ~silent) >= 3;
+  return are_enough ? members.open() : members.present();
+}
+
 /// A life that it heard when it was last the primary, or last needed a witness, does not count.
 std::uint64_t Samples::answering_witnesses(Cycle cycle) const {
   const Cycle patience = context_.timing.scans_in(
       kWitnessProbeInterval * (kSilentWitnessProbes + 2), kSilentWitnessProbes + 2);
   std::uint64_t seats = 0;
-  for (const SeatIndex seat : Bits(context_.all_seats())) {
+  for (const SeatIndex seat : Bits(witness_seats())) {
     const Witness& witness = witnesses_[seat];
     if (witness.life != 0 && witness.asked + patience >= cycle) seats |= bit(seat);
   }
@@ -341,7 +353,7 @@ SeatIndex Samples::best_witness(const StandbySeats& members) const {
                       shares_rack(seat, members[1]));
   };
   SeatIndex best = wire::kNoSeat;
-  for (const SeatIndex seat : Bits(context_.all_seats())) {
+  for (const SeatIndex seat : Bits(witness_seats())) {
     if (witnesses_[seat].life == 0) continue;
     if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
   }

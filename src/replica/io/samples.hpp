@@ -131,6 +131,7 @@ class Samples {
   void age(Image& image, std::size_t coupler, std::uint32_t missed) const;
   void keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle,
                        const StandbySeats& standbys) const;
+  [[nodiscard]] std::uint64_t witness_seats() const;
   [[nodiscard]] std::uint64_t answering_witnesses(Cycle cycle) const;
   /// One that has answered for this cycle, or kNoSeat.
   [[nodiscard]] SeatIndex witness_at_hand(Cycle cycle, const StandbySeats& standbys) const;

@@ -15,7 +15,7 @@ Witness::Witness(Context& context)
       segment_(wiring_, context.services.random.next()) {}
 
 void Witness::reply(Address to, const auto& message) {
-  for (const SeatIndex seat : Bits(context_.all_seats())) {
+  for (const SeatIndex seat : Bits(context_.laid_out_seats())) {
     if (context_.address_of(seat) == to) context_.to_seat(seat, message);
   }
 }

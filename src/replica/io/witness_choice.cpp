@@ -29,10 +29,10 @@ bool would_spoil_second_standby(const Spec& spec, std::uint64_t witnesses) {
 
 }  // namespace
 
-std::uint64_t choose_witnesses(const Spec& spec, SeatIndex lone, std::uint64_t answering,
-                               std::uint64_t copies) {
+std::uint64_t choose_witnesses(const Spec& spec, const Members& members, SeatIndex lone,
+                               std::uint64_t answering, std::uint64_t copies) {
   // With three seats, every move needs them all.
-  const bool has_own_seat = spec.seats.size() > 3 && !has_bit(copies, lone);
+  const bool has_own_seat = members.count() > 3 && !has_bit(copies, lone);
   if (std::popcount(answering) < 3 || (has_own_seat && !shares_rack(spec, lone, copies))) {
     return bit(lone);
   }

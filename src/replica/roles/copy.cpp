@@ -123,8 +123,9 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
       partner != wire::kNoSeat ? context.heard_from(partner) + claim_lag() : Instant::min();
   const bool can_leave_it = is_covered && std::popcount(neighbours) > 1;
   // When two hosts are parted, both ends of a link must stay with the same one.
-  const bool ranks_second = context.exchange != nullptr && context.spec.seats.size() == 2 &&
-                            context.address() > context.address_of(1 - context.spec.seat);
+  const bool ranks_second = context.exchange != nullptr &&
+                            std::has_single_bit(context.other_seats()) &&
+                            context.address() > context.address_of(*Bits(context.other_seats()));
   const bool is_primary = wire::seat_of(epoch) == context.spec.seat;
   // A primary waits for word of the held scan, and a standby for the next.
   Instant last_call =

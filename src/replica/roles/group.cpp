@@ -274,10 +274,10 @@ void Group::tell_places(const Feed* newcomer) {
 }
 
 void Group::dismiss(SeatIndex seat, Instant now) {
-  VPLC_INVARIANT(standbys_ == kMostStandbys && index_of(seat) < standbys_ && !dismissing());
+  VPLC_INVARIANT(index_of(seat) < standbys_ && !dismissing());
   dismissed_ = seat;
   dismiss_at_ = now;
-  if (seat != seat_at(0)) return;
+  if (seat != seat_at(0) || standbys_ == 1) return;
   // The one that stays must not wait for the other to claim first.
   std::swap(feeds_[0], feeds_[1]);
   if (standby(0).vouches() && !awaited()) feeds_[0]->announce(Duty::release, now);

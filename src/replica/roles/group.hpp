@@ -52,7 +52,7 @@ class Group {
   /// Whether a level learner, or the heir, may become a standby now.
   [[nodiscard]] bool may_pair(const Feed& feed) const;
   void pair(SeatIndex seat, Instant now);
-  /// Asks one of two standbys to give up.
+  /// Asks a standby to give up. If it was the last, the seat then wins an epoch with no claim.
   void dismiss(SeatIndex seat, Instant now);
   /// Has the voters rule out the heir.
   void seal(Instant now);

@@ -119,11 +119,7 @@ bool Planner::leaving() const {
 }
 
 std::uint64_t Planner::candidates() const {
-  std::uint64_t seats = willing_;
-  for (const SeatIndex seat : Bits(willing_)) {
-    if (context_.spec.seats[seat].closed) seats &= ~bit(seat);
-  }
-  return seats;
+  return willing_ & context_.members.open();
 }
 
 std::size_t Planner::rank(SeatIndex seat) const {
@@ -152,7 +148,7 @@ SeatIndex Planner::best_primary(const Others& others) const {
   SeatIndex best = wire::kNoSeat;
   std::uint64_t outside = others.learners | candidates();
   // A witness that has nowhere else to go is dismissed as soon as it is paired.
-  if (leaving() || context_.spec.seats.size() == 3) outside &= ~others.witnesses;
+  if (leaving() || context_.members.count() == 3) outside &= ~others.witnesses;
   const auto drawbacks = [&](SeatIndex seat) {
     return std::pair(ranks_last(seat, seat == own), rank(seat));
   };
@@ -198,7 +194,7 @@ std::uint64_t Planner::best_standbys(const Others& others, std::size_t count) co
 bool Planner::is_urgent(const Others& others) const {
   const Spec& spec = context_.spec;
   std::uint64_t elsewhere = 0;
-  for (const SeatIndex seat : Bits(context_.other_seats())) {
+  for (const SeatIndex seat : Bits(context_.other_seats() & context_.laid_out_seats())) {
     if (spec.seats[seat].rack != spec.seats[spec.seat].rack) elsewhere |= bit(seat);
   }
   const bool can_leave_one_rack =

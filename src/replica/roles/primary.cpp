@@ -281,7 +281,10 @@ Turn Primary::scan() {
   if (joining == 0 || !clients_.holds_a_change()) work_bytes_ += std::exchange(change_bytes_, 0);
   if (work_bytes_ != 0) group_.warn_of_work(std::exchange(work_bytes_, 0));
   const bool was_running = !copy_.ledger().halted();
-  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_}, began);
+  std::optional<wire::Members> members;
+  if (usher_.is_needed() && secure_ && !final)
+    members = usher_.next_members(has_unsaved_writes(), began);
+  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members}, began);
   if (!unsent_) return Turn::give_up;
   stop_in_doubt_ = was_running && copy_.ledger().stopped == kStoppedByOperator;
   // A rival that has no voters yet can win none, so only the first roster counts.
@@ -453,6 +456,7 @@ Turn Primary::check_secure() {
     secure_ = paired ? !group_.awaited() && beyond_rescue
                      : (group_.sealed() && vouched) || (applied && !final);
     stop_in_doubt_ = stop_in_doubt_ && !secure_ && !applied;
+    if (secure_ && usher_.is_needed()) usher_.on_secure();
     renew_lease();
     Exchange* const exchange = copy_.context.exchange;
     if (exchange != nullptr && (secure_ || applied)) exchange->release(copy_);
@@ -479,7 +483,7 @@ void Primary::renew_lease() {
   for (std::size_t place = 0; place < group_.size(); ++place) {
     if (group_.standby(place).vouches()) seats |= bit(group_.seat_at(place));
   }
-  if (!meets_every_majority(std::popcount(seats), context.spec.seats.size())) return;
+  if (!context.members.meet_every_majority(seats & context.members.present())) return;
   context.devices->on_secure(copy_.image, copy_.held, copy_.due);
   leased_ = copy_.held.cycle;
   press_at_ = kNever;
@@ -585,7 +589,7 @@ void Primary::stand_back(SeatIndex bidder) {
   const Instant now = context.now();
   outbid_by_ = bidder;
   // That copy is alive and has others to go on with, while this one would run alone.
-  if (group_.covers() && context.spec.seats.size() > 2 && detector_.hears_no_host(paths)) {
+  if (group_.covers() && context.members.count() > 2 && detector_.hears_no_host(paths)) {
     return detector_.defer_if_cut_off(now + timing.suspicion + timing.grace);
   }
   const Duration wait =
@@ -618,7 +622,7 @@ Turn Primary::on_answer(const wire::Answer& answer, Instant arrived) {
     // A witness is about to be needed. On a standby's seat, one death would take a voter and a
     // rival. But a standby that leaves has to go first, or it never would.
     if (answer.post == wire::kFirstWitness + group_.seat_at(1) && group_.holders() == 2 &&
-        copy_.context.spec.seats.size() == 3 && copy_.releaser.couplers_heard() == 0 &&
+        copy_.context.members.count() == 3 && copy_.releaser.couplers_heard() == 0 &&
         !copy_.roster().has_several_witnesses() && !group_.standby(0).leaving()) {
       recruiter_.narrow_to(group_.seat_at(0), copy_.context.now());
     }
@@ -650,6 +654,7 @@ Turn Primary::on_dismissed(Life life) {
 
 Turn Primary::on_report(const wire::Report& report, Instant arrived) {
   copy_.learn_of(report.started);
+  usher_.on_report(report);
   recruiter_.on_report(report, arrived);
   if (secure_) confirm_writes();
   return secure_ || clients_.empty() ? Turn::stay : check_secure();
@@ -753,6 +758,7 @@ Turn Primary::poll(Instant drained) {
   press_for_lease(drained);
   if (drained >= succession_.review_at()) review(drained, false);
   recruiter_.poll(drained);
+  if (drained >= usher_.deadline()) usher_.poll(drained);
   group_.poll(drained);
   return proceed(drained);
 }
@@ -764,7 +770,8 @@ Instant Primary::deadline() const {
                                                   : std::min({scan_at(), regroup_at(), depart_at_});
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
                    succession_.deadline(), postpone_at_, outbid_at_, deaf_at_, clients_.deadline(),
-                   receipts_.deadline(), press_at_, may_scan_ahead() ? scan_at() : kNever});
+                   receipts_.deadline(), usher_.deadline(), press_at_,
+                   may_scan_ahead() ? scan_at() : kNever});
 }
 
 void Primary::describe(SeatStatus& status) const {
@@ -797,6 +804,9 @@ void Primary::describe(SeatStatus& status) const {
   status.fault = ledger.fault();
   status.forces = ledger.force_count;
   status.writes_unsaved = has_unsaved_writes();
+  const Members& members = copy_.context.members;
+  status.counted = members.are_known() ? members.present() : members.all();
+  status.seats_changing = members.change_live() && !usher_.is_settled();
   for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
     if (copy_.image.valid_for(coupler) > 0) status.valid_couplers |= only(coupler);
   }

@@ -9,6 +9,7 @@
 #include "replica/roles/receipts.hpp"
 #include "replica/roles/roll_call.hpp"
 #include "replica/roles/succession.hpp"
+#include "replica/roles/usher.hpp"
 #include "replica/status.hpp"
 
 namespace vplc::replica {
@@ -23,6 +24,8 @@ class Primary {
   Turn on_vote(const wire::Vote& vote, Instant arrived);
   Turn on_dismissed(Life life);
   Turn on_report(const wire::Report& report, Instant arrived);
+  /// Takes the report of a seat that is no member.
+  void on_outsider(const wire::Report& report) { usher_.on_report(report); }
   Turn on_paths(Instant arrived) { return proceed(arrived); }
   void on_saved() { confirm_writes(); }
   void on_kept(const wire::Kept& kept);
@@ -140,6 +143,7 @@ class Primary {
   Notifier notifier_{copy_.context, copy_.image, copy_.agreed};
   RollCall roll_call_{copy_};
   Receipts receipts_{copy_, group_};
+  Usher usher_{copy_, group_};
 };
 
 }  // namespace vplc::replica

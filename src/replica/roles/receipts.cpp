@@ -63,7 +63,7 @@ void Receipts::send_routine() {
 
 void Receipts::mark(std::uint64_t disks, bool is_routine) {
   const Context& context = copy_.context;
-  if (disks == 0 || context.spec.seats.size() < 2) return;
+  if (disks == 0 || context.other_seats() == 0) return;
   if (alone_since_ == kNever) {
     alone_since_ = context.now();
     alone_from_ = copy_.held.cycle;

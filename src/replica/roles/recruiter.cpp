@@ -32,7 +32,7 @@ Recruiter::Recruiter(Copy& copy, Group& group, bool swapped, Instant now)
 }
 
 bool Recruiter::is_closed(SeatIndex seat) const {
-  return copy_.context.spec.seats[seat].closed;
+  return copy_.context.is_closed(seat);
 }
 
 Planner::Others Recruiter::others() const {
@@ -50,7 +50,7 @@ Planner::Others Recruiter::others() const {
 
 std::size_t Recruiter::wanted() const {
   // With no couplers and three seats, a second standby would have to go whenever a witness is late.
-  if (copy_.roster().has_several_witnesses() && copy_.context.spec.seats.size() == 3) return 1;
+  if (copy_.roster().has_several_witnesses() && copy_.context.members.count() == 3) return 1;
   return copy_.context.wanted_standbys();
 }
 
@@ -194,6 +194,13 @@ bool Recruiter::heir_must_wait(SeatIndex best, const Feed& heir, Instant now) co
 }
 
 void Recruiter::improve(Instant now) {
+  const Members& members = copy_.context.members;
+  // No other seat could take the place of its last standby, whose host is to leave.
+  if (members.change_live() && members.open() == bit(copy_.context.spec.seat) &&
+      group_.size() == 1 && copy_.ledger().final == 0) {
+    if (!group_.awaited() && outputs_have_left(now)) group_.dismiss(group_.seat_at(0), now);
+    return;
+  }
   const Planner::Others known = others();
   const std::uint64_t best =
       copy_.ledger().final != 0 ? known.standbys : copy_.planner.best_standbys(known, wanted());

@@ -47,7 +47,13 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if ((ledger.stopped & kStoppedByOperator) != 0) [[unlikely]]
     image.set(ledger.obeyed, ledger.obeyed.with(copy.storage.start().holds.by_operator));
   image.set_roster(orders.roster);
-  image.set(ledger.strikes, copy.planner.strikes());
+  for (std::size_t seat = 0; seat < kMaxSeats; ++seat) {
+    image.set(ledger.strikes[seat].last, copy.planner.strikes()[seat].last);
+    image.set(ledger.strikes[seat].count, copy.planner.strikes()[seat].count);
+  }
+  if (orders.members) [[unlikely]]
+    Ledger::put_members(ledger, *orders.members,
+                        [&](auto& to, auto value) { image.set(to, value); });
   if (orders.final) image.set(ledger.final, 1);
   image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForStandby, orders.awaits_standby));
   const Devices* const devices = copy.context.devices;

@@ -16,6 +16,8 @@ struct ScanOrders {
   CouplerSet joining = 0;
   /// No takeover can undo the held scan.
   bool follows_secure = false;
+  /// The members from this scan on, if they change.
+  std::optional<wire::Members> members;
 };
 
 struct Record {

@@ -7,14 +7,6 @@ namespace vplc::replica {
 using wire::Memory;
 using wire::Report;
 
-std::uint64_t hosted_seats(const Context& context) {
-  std::uint64_t seats = 0;
-  for (const SeatIndex seat : Bits(context.all_seats())) {
-    if (context.address_of(seat).port != 0) seats |= bit(seat);
-  }
-  return seats;
-}
-
 void Census::add(const Report& report) {
   reports_[report.seat] = report;
   reported_ |= bit(report.seat);
@@ -42,7 +34,7 @@ wire::Birth Census::latest_birth() const {
 }
 
 bool Census::prevails(wire::Birth birth) const {
-  return 2 * std::popcount(whole(birth)) > std::ssize(context_.spec.seats);
+  return context_.members.are_majority(whole(birth));
 }
 
 std::uint64_t Census::rivals_of(SeatIndex seat) const {
@@ -57,7 +49,7 @@ bool Census::is_outvoted(SeatIndex seat) const {
   const std::uint64_t against = born(own.birth) & where([&](const Report& each) {
                                   return each.disk.pedigree.rivals(own.stored_pedigree);
                                 });
-  return rivals_of(seat) != 0 && 2 * std::popcount(against) > std::ssize(context_.spec.seats);
+  return rivals_of(seat) != 0 && context_.members.are_majority(against);
 }
 
 std::uint64_t Census::disputing(SeatIndex seat) const {
@@ -126,7 +118,7 @@ bool Census::leaves_old_majority(SeatIndex seat) const {
                                            each.disk.memory == Memory::lost ||
                                            (each.disk.memory == Memory::partial && is_from_before);
                                   });
-  return 2 * std::popcount(unsettled | silent()) > std::ssize(context_.spec.seats);
+  return context_.members.are_majority(unsettled | silent());
 }
 
 std::uint64_t Census::keepers(SeatIndex seat) const {
@@ -170,9 +162,19 @@ bool Census::ran_on_one_disk(SeatIndex seat) const {
           })) != 0;
 }
 
+bool Census::is_below_floor(const Report& newest) const {
+  const wire::Membership known = context_.membership();
+  return newest.stored && newest.disk.birth == known.birth && newest.stored.cycle < known.floor;
+}
+
+int Census::seats_then(const Report& newest, std::uint64_t set) const {
+  const bool is_as_now = context_.members.change_live() || newest.disk.seats == 0;
+  return is_as_now ? std::popcount(set) : newest.disk.seats;
+}
+
 bool Census::may_have_lost_writes(SeatIndex seat) const {
   const Report& newest = reports_[seat];
-  const int seats = static_cast<int>(context_.spec.seats.size());
+  if (is_below_floor(newest)) return true;
   // Only a state says how many seats its run had, so one bad disk may have been the only one.
   if (!newest.stored) return (bad_disks(seat) & keepers(seat)) != 0;
   if (follows_move(seat)) {
@@ -187,28 +189,33 @@ bool Census::may_have_lost_writes(SeatIndex seat) const {
             })) != 0;
   }
   // One of two hosts was replaced while it ran, so only that one may have what came after this
-  // state.
-  if (std::popcount(hosted_seats(context_)) == 2 && bad_disks(seat) != 0 &&
+  // state. With no other member yet, nothing else would show that its disk has gone back.
+  const int hosts = std::popcount(hosted_seats(context_));
+  if ((hosts == 1 || (hosts == 2 && bad_disks(seat) != 0)) &&
       newest.disk.revision < context_.editions.newest().provenance.reseated_in)
     return true;
-  const int added = newest.disk.seats != 0 ? std::max(0, seats - newest.disk.seats) : 0;
   // A write is confirmed by two disks, and seats that were added since had none.
-  return std::popcount(bad_disks(seat)) - added >= std::min(2, seats - added);
+  return !context_.members.in_each_set([&](std::uint64_t set) {
+    const int seats = std::popcount(set);
+    const int added = std::max(0, seats - seats_then(newest, set));
+    return std::popcount(bad_disks(seat) & set) - added < std::min(2, seats - added);
+  });
 }
 
 bool Census::is_vouched_for(const Report& newest) const {
-  const std::size_t seats = context_.spec.seats.size();
-  const std::size_t majority = seats / 2 + 1;
   if (!newest.stored) {
     // Before the others were added, one lost disk may have been the controller's only one.
     return silent() == 0 && unformatted() == 0;
   }
-  const std::size_t sound = std::popcount(whole(newest.disk.birth));
-  // A majority recorded the last start. Two of it must be here, since one log may be an old copy.
-  if (silent() != 0) return newest.disk.seats == seats && sound + majority >= seats + 2;
-  // Seats that were added since cannot have had a majority of the last run's.
-  const std::size_t then = newest.disk.seats != 0 ? newest.disk.seats : seats;
-  return meets_every_majority(sound, std::min(seats, then));
+  return context_.members.in_each_set([&](std::uint64_t set) {
+    const int seats = std::popcount(set);
+    const int then = seats_then(newest, set);
+    const int sound = std::popcount(whole(newest.disk.birth) & set);
+    // Seats that were added since cannot have had a majority of the last run's.
+    if ((silent() & set) == 0) return 2 * sound >= std::min(seats, then);
+    // A majority recorded the last start. Two of it must be here, since one log may be an old copy.
+    return newest.disk.seats != 0 && then == seats && sound + seats / 2 + 1 >= seats + 2;
+  });
 }
 
 Census::Verdict Census::judge(SeatIndex seat) const {
@@ -216,7 +223,8 @@ Census::Verdict Census::judge(SeatIndex seat) const {
   const bool is_first = !newest.stored;
   Verdict verdict{.refuted = (!is_first && !newest.stored_final) || follows_move(seat),
                   .unproven = !is_vouched_for(newest)};
-  if (!is_first && newest.disk.revision < context_.editions.newest().provenance.reseated_in)
+  if (is_below_floor(newest) ||
+      (!is_first && newest.disk.revision < context_.editions.newest().provenance.reseated_in))
     verdict.refuted = true;
   for (const SeatIndex each : Bits(reported_)) {
     const Report& report = reports_[each];

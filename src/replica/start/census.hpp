@@ -7,14 +7,11 @@
 
 namespace vplc::replica {
 
-/// So many seats include one of every majority.
-constexpr bool meets_every_majority(std::size_t count, std::size_t seats) {
-  return 2 * count >= seats;
-}
-
 /// The seats that have a host. The disk of any other has left the plant, and no waiting brings it
 /// back.
-std::uint64_t hosted_seats(const Context& context);
+inline std::uint64_t hosted_seats(const Context& context) {
+  return context.members.hosted();
+}
 
 class Census {
  public:
@@ -85,6 +82,10 @@ class Census {
   [[nodiscard]] std::uint64_t keepers(SeatIndex seat) const;
   /// The seats that know of no cycle as late as a receipt of that birth says their disks had.
   [[nodiscard]] std::uint64_t gone_back(wire::Birth birth) const;
+  /// Whether that state is older than one that was on disk when the members last changed.
+  [[nodiscard]] bool is_below_floor(const wire::Report& newest) const;
+  /// How many seats the run of that state had, of a set that has these now.
+  [[nodiscard]] int seats_then(const wire::Report& newest, std::uint64_t set) const;
   /// The seats that cannot vouch that the controller has never run.
   [[nodiscard]] std::uint64_t unformatted() const;
   [[nodiscard]] bool was_abandoned(const wire::Report& witness, bool any_birth) const;

@@ -57,9 +57,11 @@ bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
   const Report& newest = census[seat];
   if (std::popcount(census.silent()) != 1 || !newest.stored || context.level() < Level::k0_8)
     return false;
-  // A host that has left since may have been the other one with a write.
+  // A host that has left since may have been the other one with a write, unless a primary let it
+  // go.
   const bool has_same_hosts =
-      newest.disk.seats == context.spec.seats.size() && !census.follows_move(seat) &&
+      (context.members.change_live() || newest.disk.seats == context.members.count()) &&
+      !census.follows_move(seat) &&
       (hosted_seats(context) == context.all_seats() ||
        newest.disk.revision >= context.editions.newest().provenance.revision);
   const auto is_ahead = [&](const Report& each) {

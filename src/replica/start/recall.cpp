@@ -26,7 +26,7 @@ void Recall::poll(Instant drained, std::uint64_t edition) {
   }
   census_.clear();
   if ((hosted_seats(context_) & context_.other_seats()) == 0) learn();
-  for (const SeatIndex seat : Bits(context_.other_seats())) {
+  for (const SeatIndex seat : Bits(context_.laid_out_seats() & ~bit(context_.spec.seat))) {
     context_.to_seat(
         seat, wire::Survey{.seat = context_.spec.seat, .ticket = ticket_, .edition = {edition}});
   }
@@ -44,10 +44,10 @@ void Recall::follow_pedigree() {
 }
 
 bool Recall::vouch(std::uint64_t seats) const {
-  const auto count = [&](const auto& test) { return std::popcount(seats & census_.where(test)); };
-  return count([](const wire::Report& each) { return each.obeyed; }) > 0 ||
-         meets_every_majority(count([](const wire::Report& each) { return each.disk.current; }),
-                              context_.spec.seats.size());
+  const auto those = [&](const auto& test) { return seats & census_.where(test); };
+  return those([](const wire::Report& each) { return each.obeyed; }) != 0 ||
+         context_.members.meet_every_majority(
+             those([](const wire::Report& each) { return each.disk.current; }));
 }
 
 void Recall::learn() {
@@ -77,7 +77,6 @@ std::optional<wire::Report> Recall::on_report(const wire::Report& report, bool l
   if (live || shows_a_run(report)) other_birth_runs_ = !live && report.disk.birth != own;
   if (!is_needed() || ticket_ == 0 || report.ticket != ticket_) return std::nullopt;
   census_.add(report);
-  const std::size_t seats = context_.spec.seats.size();
   const std::uint64_t running = census_.where(shows_a_run);
   for (const SeatIndex seat : Bits(running & rivals_)) {
     const wire::Report::Disk& theirs = census_[seat].disk;
@@ -99,7 +98,7 @@ std::optional<wire::Report> Recall::on_report(const wire::Report& report, bool l
   for (const SeatIndex seat : Bits(running & ~census_.born(own))) {
     const wire::Birth birth = census_[seat].disk.birth;
     if (birth > own || !storage_.offered().scan ||
-        meets_every_majority(std::popcount(census_.born(birth)), seats) ||
+        context_.members.meet_every_majority(census_.born(birth)) ||
         (census_.silent() & context_.other_seats()) == 0) {
       other_birth_runs_ = false;
       ask_at_ = Instant::min();

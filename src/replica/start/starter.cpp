@@ -99,7 +99,7 @@ Starter::Starter(Context& context, Storage& storage)
 }
 
 bool Starter::is_majority(std::uint64_t seats) const {
-  return 2 * static_cast<std::size_t>(std::popcount(seats)) > context_.spec.seats.size();
+  return context_.members.are_majority(seats);
 }
 
 bool Starter::heard_all_couplers() const {
@@ -153,6 +153,14 @@ void Starter::wake() {
   begin_afresh(next_at_, kRestartGrace);
 }
 
+void Starter::count_anew() {
+  if (!active()) return;
+  const Instant now = context_.now();
+  if (recording() && !lost_) storage_.abandon(start_);
+  begin_afresh(now, std::max(kRestartGrace, grace_until_ - now));
+  survey(now);
+}
+
 void Starter::answer(Outcome outcome) {
   const bool goes_on = outcome == Outcome::done || outcome == Outcome::newer_elsewhere;
   if (std::exchange(has_acted_, false) && !goes_on) outcome = Outcome::timed_out;
@@ -183,7 +191,7 @@ void Starter::survey(Instant now) {
                             .known_start = storage_.latest_run(),
                             .descent = {.birth = storage_.birth(), .pedigree = storage_.pedigree()},
                             .found_lost = lost_};
-  for (const SeatIndex seat : Bits(context_.all_seats())) context_.to_seat(seat, survey);
+  for (const SeatIndex seat : Bits(context_.laid_out_seats())) context_.to_seat(seat, survey);
   context_.probe(context_.segment_posts() & ~answered_, 0);
 }
 
@@ -221,10 +229,7 @@ void Starter::on_recording(const wire::Report& report) {
       has_bit(census_.reported(), report.seat) && report.stored == census_[report.seat].stored;
   if (report.stored > census_[context_.spec.seat].stored && !was_shown) {
     // A copy went on after the survey, and may have confirmed a write.
-    const Instant now = context_.now();
-    if (!lost_) storage_.abandon(start_);
-    begin_afresh(now, kRestartGrace);
-    return survey(now);
+    return count_anew();
   }
   agreed_ |= bit(report.seat);
   agreed_lately_ |= bit(report.seat);
@@ -345,6 +350,7 @@ std::optional<Outcome> Starter::refusal(SeatIndex newest) {
   if (lost_ && !request.force) {
     if (missed_ != 0 && !spares_a_seat()) return Outcome::state_on_silent_host;
     if (request.displaced_seats == 0 && census_.may_have_lost_writes(newest)) {
+      if (request.bad_disks == 0) request.bad_disks = bit(newest);
       return Outcome::state_on_lost_disks;
     }
   }
@@ -369,7 +375,8 @@ bool Starter::is_on_duty() const {
   // If no seat that serves has as new a state, it starts here, and then hands on.
   const Presence presence = context_.services.presence;
   return (presence == Presence::serving || presence == Presence::draining) &&
-         (lost_ || !context_.closed()) && census_[context_.spec.seat].stored;
+         (lost_ || !context_.closed() || context_.members.change_live()) &&
+         census_[context_.spec.seat].stored;
 }
 
 void Starter::conclude(Instant now) {
@@ -378,7 +385,7 @@ void Starter::conclude(Instant now) {
   if (!heard_everyone() && now < grace_until_) return survey(now);
   missed_ = census_.silent();
   if (request_ != nullptr) request_->silent_seats = missed_;
-  if (!is_majority(census_.reported()) || !has_bit(census_.reported(), own)) {
+  if (!is_majority(census_.reported()) || has_bit(missed_, own)) {
     says_lost_ = says_lost_ || seen_run_;
     awaited_ = missed_;
     return pause(now + backoff(now), Outcome::too_few_hosts);
@@ -622,6 +629,8 @@ std::optional<Launch> Starter::launch() {
   ledger.edition = edition.id;
   obey_holds(ledger);
   ledger.move = spec.past.move;
+  if (context_.members.are_known())
+    Ledger::put_members(ledger, context_.members.list(), [](auto& to, auto value) { to = value; });
   if (request_ != nullptr && request_->begins_stopped()) ledger.stopped |= kStoppedByOperator;
   // It may go down, since revisions are numbered afresh once they have been deleted.
   ledger.revision = static_cast<std::uint32_t>(edition.provenance.revision);

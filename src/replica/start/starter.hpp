@@ -42,6 +42,9 @@ class Starter {
   /// This seat has lost touch with the run. Finds out whether the controller is lost.
   void wake();
 
+  /// Other seats count now, so what it has heard or asked so far decides nothing.
+  void count_anew();
+
   void on_survey(const wire::Survey& survey);
   void on_report(const wire::Report& report);
   void on_answer(const wire::Answer& answer);

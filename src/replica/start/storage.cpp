@@ -105,6 +105,11 @@ void Storage::abandon(Epoch start) {
 void Storage::adopt(const StartRecord& record) {
   if (is_kin(record)) return;
   is_current_ = false;
+  // The members of an earlier birth serve until this run states its own.
+  const wire::Membership known = membership();
+  const bool outranks_run = record.birth < known.birth || record.birth == birth();
+  start_.membership = outranks_run ? wire::Membership() : known;
+  if (known && outranks_run) context_.take_membership({});
   if (record.birth == birth() && record.pedigree.covers(stored_pedigree_)) {
     // Only its start is a rival.
     start_.started = record.started;
@@ -113,9 +118,9 @@ void Storage::adopt(const StartRecord& record) {
     idle_ = false;
     return save_start();
   }
-  const wire::Holds kept = start_.holds;
-  start_ = record;
-  start_.holds = kept;
+  const StartRecord kept = std::exchange(start_, record);
+  start_.holds = kept.holds;
+  start_.membership = kept.membership;
   move_ = revision_ = 0;
   stored_pedigree_ = {};
   offered_ = confirmed_ = {};
@@ -123,6 +128,20 @@ void Storage::adopt(const StartRecord& record) {
   idle_ = false;
   next_save_ = Instant::min();
   retry_at_ = kNever;
+  save_start();
+}
+
+void Storage::take_up(const wire::Membership& membership) {
+  const std::uint64_t before = context_.members.present();
+  start_.membership = membership;
+  context_.take_membership(membership);
+  start_.seats = static_cast<std::uint8_t>(std::popcount(context_.all_seats()));
+  // Another host may get the number of one that has gone.
+  if ((start_.receipt.seats & before & ~context_.members.present()) != 0) start_.receipt = {};
+  if (membership.birth == birth() && membership.since.epoch > started()) {
+    start_.started = membership.since.epoch;
+    idle_ = false;
+  }
   save_start();
 }
 
@@ -170,7 +189,7 @@ void Storage::make_current(Epoch start) {
   idle_ = false;
   is_current_ = true;
   start_.started = std::max(started(), start);
-  start_.seats = static_cast<std::uint8_t>(context_.spec.seats.size());
+  start_.seats = static_cast<std::uint8_t>(std::popcount(context_.all_seats()));
   save_start();
 }
 

@@ -26,6 +26,7 @@ class Storage {
         stored_pedigree_(on_disk.pedigree),
         origin_(on_disk.origin) {
     start_.pedigree.join(stored_pedigree_);
+    context_.take_membership(start_.membership);
   }
 
   /// Saves the image if it has new client writes or a new fault, or the last save is getting old.
@@ -50,6 +51,8 @@ class Storage {
   void make_current(Epoch start);
   /// It has done so from a run that has every confirmed write.
   void catch_up(Epoch start);
+  /// Takes up other members. Of its own birth, they also show that a run has got so far.
+  void take_up(const wire::Membership& membership);
   /// Stores the revision's hold, so that it outlives the revisions.
   void keep_hold();
   /// Stores an operator's. True once the disk has it.
@@ -74,6 +77,7 @@ class Storage {
   /// A stored scan from this cycle on has all of the image's writes.
   [[nodiscard]] Cycle writes_kept_from(const Image& image) const;
   [[nodiscard]] const StartRecord& start() const { return start_; }
+  [[nodiscard]] const wire::Membership& membership() const { return start_.membership; }
   [[nodiscard]] Epoch started() const { return start_.started; }
   [[nodiscard]] wire::Birth birth() const { return start_.birth; }
   [[nodiscard]] const wire::Pedigree& pedigree() const { return start_.pedigree; }
@@ -93,7 +97,8 @@ class Storage {
   [[nodiscard]] Epoch latest_run() const { return std::max(started(), offered_.scan.epoch); }
   [[nodiscard]] bool start_confirmed() const {
     return !is_under_test_ && confirmed_start_.started == started() &&
-           confirmed_start_.birth == birth() && confirmed_start_.pedigree == pedigree();
+           confirmed_start_.birth == birth() && confirmed_start_.pedigree == pedigree() &&
+           confirmed_start_.membership == membership();
   }
 
  private:

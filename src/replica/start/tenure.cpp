@@ -9,8 +9,8 @@ constexpr Duration kLongestRetry = 100ms;
 
 }  // namespace
 
-bool Tenure::leaves_no_majority(std::size_t seats) const {
-  return meets_every_majority(seats, context_.spec.seats.size());
+bool Tenure::leaves_no_majority(std::uint64_t seats) const {
+  return context_.members.meet_every_majority(seats);
 }
 
 std::uint64_t Tenure::current_among(std::uint64_t seats) const {
@@ -26,9 +26,11 @@ bool Tenure::copies_vouch(ScanId scan, std::size_t copies, std::uint64_t members
   // Within an epoch, a seat that has restarted reports before it becomes a member again.
   if (std::exchange(current_in_, scan.epoch) != scan.epoch) current_ = 0;
   const std::uint64_t seats = members | bit(context_.spec.seat);
-  const std::size_t doubtful = std::popcount(seats & ~current_among(seats));
   // A seat that knows of a later run acknowledges nothing of this one.
-  return leaves_no_majority(copies - std::min(copies, doubtful));
+  return context_.members.in_each_set([&](std::uint64_t set) {
+    const std::size_t doubtful = std::popcount(seats & ~current_among(seats & set));
+    return std::cmp_greater_equal(2 * (copies - std::min(copies, doubtful)), std::popcount(set));
+  });
 }
 
 bool Tenure::vouches_for(ScanId scan, std::size_t copies, std::uint64_t members,
@@ -54,7 +56,7 @@ Cycle Tenure::vouched_writes(ScanId scan, std::size_t copies, std::uint64_t memb
 }
 
 bool Tenure::prove(Instant since, const Ledger& ledger) {
-  if (leaves_no_majority(1) || proven_at_ >= since) return true;
+  if (leaves_no_majority(bit(context_.spec.seat)) || proven_at_ >= since) return true;
   wanted_at_ = std::max(wanted_at_, since);
   edition_ = ledger.edition;
   if (ask_again_at_ == kNever) begin_round();
@@ -109,7 +111,7 @@ void Tenure::on_report(const wire::Report& report) {
   answered_ |= bit(report.seat);
   // If no seat knows of a resume, there is nobody left to ask.
   const bool heard_all = (hosted_seats(context_) & ~answered_) == 0;
-  if (!heard_all && !leaves_no_majority(std::popcount(current_among(answered_)))) return;
+  if (!heard_all && !leaves_no_majority(current_among(answered_))) return;
   proven_at_ = asked_at_;
   ask_again_at_ = kNever;
   if (wanted_at_ > proven_at_) begin_round();

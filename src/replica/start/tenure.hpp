@@ -66,7 +66,7 @@ class Tenure {
 
   /// Whether the copies that hold the scan are proof enough.
   bool copies_vouch(ScanId scan, std::size_t copies, std::uint64_t members);
-  [[nodiscard]] bool leaves_no_majority(std::size_t seats) const;
+  [[nodiscard]] bool leaves_no_majority(std::uint64_t seats) const;
   /// Those of `seats` that are known to have forgotten no resume.
   [[nodiscard]] std::uint64_t current_among(std::uint64_t seats) const;
   /// Whether there is a proof from that time on. If not, it seeks one.

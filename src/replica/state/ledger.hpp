@@ -12,7 +12,9 @@ namespace vplc::replica {
 /// How often a seat's host has been late, and when last, by Ledger::clock.
 struct Strikes {
   Duration last{};
-  std::uint64_t count = 0;
+  std::uint32_t count = 0;
+  /// Of the ledger's `members`. Release 0.7.0 has these bytes as the upper half of `count`.
+  wire::HostId member = 0;
 
   bool operator==(const Strikes&) const = default;
 };
@@ -93,9 +95,26 @@ struct Ledger {
   std::uint8_t follows_doubt = 0;
   /// The level in force for this controller. It never goes down within a run.
   Level level = Level::k0_7;
-  /// Release 0.7.0 has these and `level` as the upper bytes of `follows_doubt`, and clears them.
-  std::array<std::uint8_t, 6> spare{};
+  /// The sets of `members`. Both are 0 until a primary of this run has stated them.
+  std::uint8_t member_seats = 0;
+  std::uint8_t former_seats = 0;
+  /// Release 0.7.0 has these, the two sets and `level` as the upper bytes of `follows_doubt`, and
+  /// clears them.
+  std::array<std::uint8_t, 4> spare{};
 
+  [[nodiscard]] wire::Members members() const {
+    wire::Members list{.seats = member_seats, .former = former_seats};
+    for (const std::size_t place : Bits(std::uint64_t{list.listed()}))
+      list.hosts[place] = strikes[place].member;
+    return list;
+  }
+  /// Calls `set` with each field of the ledger that holds them, and its new value.
+  static void put_members(auto& ledger, const wire::Members& list, const auto& set) {
+    set(ledger.member_seats, list.seats);
+    set(ledger.former_seats, list.former);
+    for (std::size_t place = 0; place < kMaxSeats; ++place)
+      set(ledger.strikes[place].member, list.hosts[place]);
+  }
   [[nodiscard]] Duration clock() const { return time + paused; }
   [[nodiscard]] std::span<const Force> active_forces() const {
     return {forces.data(), force_count};

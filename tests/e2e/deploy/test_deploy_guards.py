@@ -5,7 +5,6 @@ import signal
 import subprocess
 
 from reshape import test_reshape
-from known_bug import known_bug
 from plant_case import VPLC
 from deploy.test_behind import AlarmCase
 
@@ -148,6 +147,7 @@ class SeatCountTest(GuardCase):
 
     def test_a_plant_that_shrinks_outlives_a_death(self):
         self.hosts["d"] = 4
+        self.stay_at_level_0_7()
         self.begin()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
         gone = self.seats()[0]
@@ -172,8 +172,11 @@ class SeatCountTest(GuardCase):
         gone = self.seats()[0]
         self.drain(gone)
         del self.hosts[gone]
-        with known_bug("number-of-hosts-needs-a-stop", "steady would not outlive one host"):
-            self.deploy()
+        self.deploy()
+        self.wait_until_whole()
+        self.kill(self.primary_of("steady"))
+        self.wait_for_state("protected")
+        self.run_vplc("coupler", self.plant, "steady", "c0", "reboot")
         self.assert_steady_never_restarted()
 
     def test_a_stopped_controller_loses_nothing_when_a_host_is_added(self):
@@ -186,6 +189,7 @@ class SeatCountTest(GuardCase):
         self.assert_steady_never_restarted()
 
     def test_a_plant_that_grows_is_told_how_to_get_its_spare(self):
+        self.stay_at_level_0_7()
         self.begin()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
         self.hosts["d"] = 4

@@ -44,7 +44,7 @@ class LateEtcdTest(AlarmEtcdCase):
             self.deploy("--stopped", "--keep-revisions", "2")
         self.start_hosts()
         log = self.folder / "errors.log"
-        self.wait_for(lambda: log.read_text().count("event=revision number=5") >= 4, "all hosts")
+        self.wait_for(lambda: log.read_text().count("event=revision number=6") >= 4, "all hosts")
 
     def deploy_to_a_new_etcd(self, *options):
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")

@@ -178,7 +178,7 @@ class RunningTest(test_lost_lines.VersionCase):
                       "the primary to drop the dead standby")
         self.deploy()
         placement = self.revisions()[-1]["placements"]["steady"]
-        self.assertEqual([placement["seats"][seat] for seat in placement["order"]], list("eab"))
+        self.assertEqual([placement["seats"][seat] for seat in placement["order"]], [*"eab", ""])
 
 
 class FirstDeployTest(test_lost_lines.VersionCase):
@@ -212,16 +212,19 @@ class FirstDeployTest(test_lost_lines.VersionCase):
         couplers = r"model = .*\n|\[\[controller.segment]]\n.*\n.*\n"
         self.rewrite_plant(re.sub(couplers, "", self.plant.read_text()))
 
-    def test_a_host_that_is_not_up_yet_gets_no_seat_that_breaks_ties(self):
+    def test_a_host_that_is_not_up_yet_is_not_needed_to_break_ties(self):
         self.lines = {f"k{port}": {"port": port} for port in range(4)}
         self.describe_with_no_couplers()
         self.start_hosts()
         self.wait_until_whole()
         self.hosts["d"] = 4
         self.describe_with_no_couplers()
-        self.assertIn("--rebalance", self.run_vplc("deploy", self.plant).stdout)
-        for placement in self.revisions()[-1]["placements"].values():
-            self.assertNotIn("d", placement["seats"])
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_state("protected")
+        self.kill("a")
+        for name in self.lines:
+            write = ("write", self.plant, name, "Setpoint", "7")
+            self.wait_for(lambda: self.try_vplc(*write).returncode == 0, f"a write to {name}")
 
     def test_the_last_tie_breaker_is_not_removed(self):
         self.describe_with_no_couplers()

@@ -23,7 +23,11 @@ class MovesCase(HostsCase):
         self.deploy("--stopped")
 
 
-class MovesTest(MovesCase):
+class RelocationTest(MovesCase):
+    def lay_out(self):
+        super().lay_out()
+        self.stay_at_level_0_7()
+
     def test_a_relocation_waits_for_a_former_host_that_is_silent(self):
         self.run_vplc("stop", self.plant, "steady")
         self.lines["steady"]["hosts"] = ["c", "d"]
@@ -35,6 +39,8 @@ class MovesTest(MovesCase):
         self.run_vplc("resume", self.plant, "steady", "--force")
         self.assert_stopped()
 
+
+class MovesTest(MovesCase):
     def test_a_controller_that_returns_at_a_standstill_begins_stopped(self):
         self.stop_hosts()
         line = self.lines.pop("steady")

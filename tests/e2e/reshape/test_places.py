@@ -49,6 +49,7 @@ class PlacesTest(test_reshape.ReshapeCase):
         self.wait_for(lambda: "other places" in str(self.status()["hosts"]["a"]), "the alarm")
 
     def test_a_rollback_does_not_skip_a_change_of_seats(self):
+        self.stay_at_level_0_7()
         self.start_apart()
         self.wait_until_whole()
         self.hosts["d"] = 4

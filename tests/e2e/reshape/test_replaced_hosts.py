@@ -113,7 +113,7 @@ class ThreeHostsTest(HostsCase):
         self.run_vplc("stop", self.plant, "steady")
         del self.hosts["c"]
         self.deploy_once_it_may()
-        self.resume()
+        self.run_vplc("start", self.plant, "steady")
         self.assert_runs_with(4711)
 
     def test_a_write_outlives_a_removal_and_then_the_loss_of_a_disk(self):
@@ -124,10 +124,10 @@ class ThreeHostsTest(HostsCase):
         shutil.copy(old / "retained.log", self.folder / "data" / "b")
         self.assertFalse(self.boot())
         self.wait_for_state("lost")
-        # If c has had time for a receipt, it knows that b has gone back. With d, that is two disks.
+        # If c has had time for a receipt, it knows that b, one of two members, has gone back.
         plain = self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
         if plain.returncode != 0:
-            self.assertIn("may have had confirmed writes on d, b,", plain.stderr)
+            self.assertIn("may have had confirmed writes on b,", plain.stderr)
             self.run_vplc("resume", self.plant, "steady", "--force")
         self.run_vplc("start", self.plant, "steady")
         self.assert_runs_with(4712)
@@ -194,9 +194,9 @@ class TwoHostsTest(HostsCase):
         self.wait_for_state("lost")
         refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
         self.assertIn("--force", refused.stderr)
-        self.interrupt(self.servers["c"])
-        shutil.copy(self.folder / "data" / "b" / "retained.log", self.folder / "data" / "c")
-        self.start_host("c")
+        self.interrupt(self.servers["a"])
+        shutil.copy(self.folder / "data" / "b" / "retained.log", log)
+        self.start_host("a")
         self.wait_for_hosts()
         self.resume("--force")
         self.assert_runs_with(4712)
@@ -235,6 +235,7 @@ class RelocationTest(HostsCase):
     def lay_out(self):
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "b"]
+        self.stay_at_level_0_7()
 
     def relocate(self, keys, *options):
         self.run_vplc("stop", self.plant, "steady")

@@ -74,6 +74,11 @@ class ReshapeCase(PlantCase):
         mark.with_name("revisions.pub").unlink()
         mark.unlink()
 
+    def stay_at_level_0_7(self):
+        """As a plant of that release whose upgrade is not committed. Its seats are fixed."""
+        (self.folder / "keys/plant.id").write_text("ab" * 16)
+        self.deploy("--stopped")
+
     def start_apart(self):
         self.field = self.start("field", self.plant, "field")
         self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
@@ -176,7 +181,7 @@ class UpTest(ReshapeCase):
         self.assertIn("c is in service", self.deploy(status=1))
         shutil.copy(self.folder / "first.toml", self.plant)
         self.drain("c")
-        self.assertIn("seats of c that go to d: 1", self.deploy())
+        self.assertIn("seats that c gives up: 1\n  seats that go to d: 1", self.deploy())
         self.wait_for_copy("steady", "d")
         self.assertEqual(set(self.status()["hosts"]), {"a", "b", "d"})
         self.wait_for(lambda: self.primary_of("steady") == "d", "d to be the primary")
@@ -351,8 +356,8 @@ class ApartTest(ReshapeCase):
         self.assertIn("not in effect everywhere", self.deploy(status=1))
         self.deploy("--rollback")
         closing, last = (each["placements"]["steady"] for each in self.revisions()[-2:])
-        self.assertEqual((closing["seats"], closing["closed"]), (["a", "b", "d"], 0b100))
-        self.assertEqual(last["seats"], ["a", "b", "c"])
+        self.assertEqual((closing["seats"], closing["closed"]), (["a", "b", "", "d"], 0b1000))
+        self.assertEqual(last["seats"], ["a", "b", "", "", "c"])
         self.assert_steady_never_restarted()
 
     def test_a_rollback_that_died_after_closing_seats_is_finished_by_the_same_command(self) -> None:
@@ -381,11 +386,11 @@ class ApartTest(ReshapeCase):
         for _ in range(2):
             died = subprocess.run(command, preexec_fn=limit_files, capture_output=True)
             self.assertNotEqual(died.returncode, 0)
-            self.assertEqual(seats(), (["a", "b", "d"], 0b100), died)
+            self.assertEqual(seats(), (["a", "b", "", "d"], 0b1000), died)
         self.assertIn("This finishes the rollback", self.deploy("--rollback"))
-        self.assertEqual(seats(), (["a", "b", "c"], 0))
+        self.assertEqual(seats(), (["a", "b", "", "", "c"], 0))
         self.assertNotIn("This finishes", self.deploy("--rollback", "--undo"))
-        self.assertEqual(seats(), (["a", "b", "d"], 0))
+        self.assertEqual(seats(), (["a", "b", "", "", "", "d"], 0))
         self.assert_steady_never_restarted()
 
     def test_a_rollback_that_is_recorded_but_not_in_effect_is_not_undone_by_a_repeat(self) -> None:
@@ -459,7 +464,7 @@ class ApartTest(ReshapeCase):
         self.drain("a")
         del self.hosts["a"]
         self.lines["steady"]["hosts"] = ["b", "c"]
-        self.assertIn("seats of a that stay empty", self.deploy())
+        self.assertIn("seats that a gives up: 1", self.deploy())
         self.assertEqual(self.servers["a"].wait(), 0)
         self.wait_for_copy("steady", "b")
         self.wait_for_copy("steady", "c")

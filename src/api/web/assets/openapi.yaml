@@ -840,6 +840,8 @@ components:
         maybe_locked_couplers: *texts
         stands_still: {type: boolean, description: "Its scan thread is over 0.6 s and a period behind, so the rest may no longer be so"}
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
+        counted: {type: integer, description: "From the owner: a bit for each seat that counts in the controller's majorities"}
+        seats_changing: {type: boolean, description: "From the owner: a seat is coming or going"}
         writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write, or with three hosts or more no standby has saved one"}
         forces: *count
         scan_ns: *total

@@ -1,0 +1,71 @@
+# A primary changes its members, one at a time
+
+## The problem
+
+A running controller kept the number of seats that it was born with, and an empty seat counted as a dead one. On release 0.7.0, with real processes:
+
+| Tried | Result |
+|---|---|
+| Swap one name in `hosts` | Refused. It took six commands, a stop and `--accept-loss` |
+| Shrink from five hosts to four | Refused while controllers ran |
+| Grow from 3 hosts to 12, and kill two | One controller of six had no primary, beside ten idle hosts |
+
+Healing needs the same change, with no operator and no etcd. [Membership](../docs/internals/membership.md) has the rules that were built.
+
+## Options
+
+Only the last of each group was built, so these are reasons and not measurements.
+
+| Who orders the changes | Verdict |
+|---|---|
+| The revisions, as before | Rejected. Healing would end with the second dead member of etcd, and the deploy has to infer from outside what the disks hold |
+| Paxos among the seats | Rejected. Its promises would lie on disks, of which any one may go back. It also adds a second leader beside the one that the couplers elect |
+| **The scans** | Chosen. A secure scan is never lost within a run, so the order costs nothing |
+
+| Where the members are replicated | Verdict |
+|---|---|
+| A digest in the ledger, and the list sent ahead like a program | Rejected. It needs a step more, and a rule for a standby that lacks the list |
+| **The upper halves of the eight counts of strikes** | Chosen. The ledger's layout is frozen, and had six spare bytes where 34 were needed. Release 0.7.0 leaves those halves zero |
+
+| What names a member | Verdict |
+|---|---|
+| Its seat number | Rejected. A plant that runs from files, or has lost its revisions, numbers its seats afresh, and would never start again |
+| **Its host, within a founding** | Chosen. Other founders make a stored membership void, so every old way out of a lost archive still works |
+
+| When the first membership is stored | Verdict |
+|---|---|
+| At each controller's first scan | Rejected. Every plant would pay a round of syncs, and a deploy could add no seat to a controller that had not run since the commit |
+| **At its first change** | Chosen. Until then the layout's counted seats serve. A plant that never changes its hosts runs exactly as before |
+
+| How a host is replaced | Verdict |
+|---|---|
+| One joint step from old to new | Rejected. With stock devices, a primary that leaves and a standby that comes are half of neither set, so a witness's death would end the lease |
+| **One host in, then one out** | Chosen. One set holds the other, and copies are only on the smaller |
+
+Raft does without joint steps when one server changes. That is not enough here: a primary needs only *half* of the seats to rule out a resume, and half of two does not meet every majority of three.
+
+A step needs only half of the old set, not a majority. Half meets every start, and two halves cannot both go on, since only one has secure scans. A majority would have ended the replacement of one dead host of two, which 0.7.0 allowed.
+
+Stock devices get four seats and not six. A lease needs half of the seats in every scan. Of four, the primary and either its standby or a witness will do.
+
+## What the model found
+
+`spec/members` holds in 137,000 states for three seats of four hosts, and in 160,000 for one to three seats. It breaks with each of three rules taken out.
+
+Two rules that were thought to be needed broke nothing. When one host changes, a majority of the new set always includes half of the old. And within one run, a start would need only the new set's majority.
+Both stay. The model has one run, and a step that an earlier run left unfinished on one disk can meet a primary that counts by the old set.
+
+## What is argued and not checked
+
+- An heir is named by its number. A former host that is cut off with a deposed primary goes on scanning, and could pass for the heir once a newcomer has its number and is the heir. It drops its copy at the first report that it gets, and numbers are used again only when all eight have been.
+- A stamp is an epoch and a cycle, so a later run outranks what an earlier one left behind. The simulator cuts the power at random steps, and the model does not have that.
+
+## What went wrong
+
+- The founding was first sent as a number. The codec refuses numbers that large, so about half of all plants could not read a membership, by the names of their hosts. It is a digest now.
+- The floor was thought to replace `reseated_in`. But with one host of two replaced, the last member's disk alone has the floor. Five existing tests put that disk back, and it resumed unforced. So the revision's mark stays.
+- A revision has two stored forms, and the first attempt added the founding to only one.
+
+## What stays
+
+A plant at level 0.7 still needs fixed seats and the stopped relocation. So `Planner::under_fixed_seats`, `Transaction::vacate_seats` and their objections can go only with the next release. Moves stay for a controller that is added again on other hosts.

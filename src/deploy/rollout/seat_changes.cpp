@@ -1,0 +1,100 @@
+#include "deploy/rollout/seat_changes.hpp"
+
+#include <fmt/format.h>
+
+#include "deploy/plan/seating.hpp"
+#include "deploy/revision/layout.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+/// It gives up once no controller has gained or lost a member for so long, and so many periods.
+constexpr Duration kPatience = std::chrono::seconds(20);
+constexpr int kPatientPeriods = 60;
+constexpr Duration kLookEvery = std::chrono::milliseconds(100);
+
+void put_all(const SeatChanges::Placements& placements, plant::Plant& plant) {
+  for (plant::Controller& controller : plant.controllers)
+    put(placements.at(controller.name), plant, controller);
+}
+
+std::vector<std::uint8_t> members_of_all(const client::PlantStatus& status) {
+  std::vector<std::uint8_t> members;
+  members.reserve(status.controllers.size());
+  for (const client::ControllerStatus& each : status.controllers)
+    members.push_back(each.counted_seats);
+  return members;
+}
+
+std::string describe(const Unmoved& unmoved) {
+  const auto& [name, hosts] = *unmoved.begin();
+  return fmt::format("{} has yet to leave {}{}", name, fmt::join(hosts, ", "),
+                     unmoved.size() > 1
+                         ? fmt::format(", and {} more controllers theirs", unmoved.size() - 1)
+                         : "");
+}
+
+constexpr std::string_view kWhatItTakes =
+    "A host leaves once the others have the same revision, and the disks of two of them have all "
+    "writes. See `vplc status`";
+
+}  // namespace
+
+Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
+                     const std::function<std::uint64_t(Revision)>& record) {
+  SeatChanges changes(proposal.before, status, proposal.running.placements,
+                      proposal.wanted.placements);
+  std::optional<plant::Plant> on_the_way;
+  const auto give_to_hosts = [&](const SeatChanges::Placements& placements) {
+    Revision step = proposal.running;
+    step.placements = placements;
+    if (!on_the_way) on_the_way = proposal.before;
+    put_all(placements, *on_the_way);
+    const std::uint64_t number = record(std::move(step));
+    Rollout(*on_the_way, *proposal.rollout).announce(number);
+  };
+  Duration patience = kPatience;
+  for (const plant::Controller& each : proposal.before.controllers)
+    patience = std::max(patience, each.period * kPatientPeriods);
+
+  client::PlantStatus seen = status;
+  Instant give_up = os::now() + patience;
+  for (;;) {
+    if (changes.advance(on_the_way ? *on_the_way : proposal.before, seen)) {
+      give_to_hosts(changes.placements());
+      give_up = os::now() + patience;
+    }
+    if (changes.awaited().empty() || os::now() > give_up) break;
+    std::this_thread::sleep_for(kLookEvery);
+    client::PlantStatus next =
+        client::Client(on_the_way ? *on_the_way : proposal.before, plant::Access::operate)
+            .status(client::kStatusTimeout);
+    if (members_of_all(next) != members_of_all(seen)) give_up = os::now() + patience;
+    seen = std::move(next);
+  }
+  Unmoved unmoved = changes.awaited();
+  const auto needs_a_removed_host = [&](const auto& each) {
+    return std::ranges::find_first_of(each.second, proposal.change.removed_hosts) !=
+           each.second.end();
+  };
+  if (std::ranges::any_of(unmoved, needs_a_removed_host)) {
+    proposal.running.released = proposal.newest.released;
+    give_to_hosts(changes.given_up());
+    throw std::runtime_error(
+        fmt::format("seats could not be vacated, so the plant keeps its hosts: {}. {}",
+                    describe(unmoved), kWhatItTakes));
+  }
+  changes.finish(proposal.wanted.placements);
+  put_all(proposal.wanted.placements, proposal.after);
+  return unmoved;
+}
+
+void require_all_moved(const Unmoved& unmoved) {
+  if (unmoved.empty()) return;
+  throw std::runtime_error(
+      fmt::format("the revision is in effect, but {}. {}, and then run this again",
+                  describe(unmoved), kWhatItTakes));
+}
+
+}  // namespace vplc::deploy

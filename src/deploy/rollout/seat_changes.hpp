@@ -1,0 +1,20 @@
+// The part of a deploy in which running controllers leave the hosts that they are to lose.
+#pragma once
+
+#include "deploy/rollout/proposal.hpp"
+
+namespace vplc::deploy {
+
+/// By controller, the hosts that have yet to leave it.
+using Unmoved = std::map<std::string, std::vector<std::string>>;
+
+/// Has `record` store each layout on the way as a revision of the running description, and return
+/// its number. Then it gives the wanted revision and its plant the seats that follow. Throws if a
+/// host that the deploy removes is still a member.
+Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
+                     const std::function<std::uint64_t(Revision)>& record);
+
+/// Throws unless there are none.
+void require_all_moved(const Unmoved& unmoved);
+
+}  // namespace vplc::deploy

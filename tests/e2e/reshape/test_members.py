@@ -1,0 +1,77 @@
+"""Running controllers move to other hosts, and plants grow and shrink under them."""
+
+import signal
+
+from reshape.test_reshape import ReshapeCase
+
+
+class MembersTest(ReshapeCase):
+    def hosts_with_copies(self):
+        return set(self.hosts_of_copies("steady"))
+
+    def test_a_controller_moves_to_other_hosts_with_its_values_and_forces(self):
+        self.hosts.update(d=4, e=5, f=6)
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.describe()
+        self.start_apart()
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.run_vplc("force", self.plant, "steady", "Setpoint", "8")
+
+        self.lines["steady"]["hosts"] = ["d", "e", "f"]
+        self.assertIn("seats that a gives up: 1", self.deploy())
+        for host in "abc":
+            self.kill(host)
+        self.wait_for(lambda: self.hosts_with_copies() == set("def"), "the copies")
+        self.assertEqual(self.read("steady", "Setpoint"), 8)
+        self.assert_steady_never_restarted()
+        self.assertIn("No changes", self.deploy())
+
+        # The former hosts have no part in a clean start.
+        for host in "def":
+            self.servers[host].send_signal(signal.SIGINT)
+        for host in "def":
+            self.servers[host].wait()
+        for host in "def":
+            self.start("host", self.plant, host)
+        self.wait_for_state("protected")
+
+    def test_a_controller_with_no_standby_moves_too(self):
+        self.lines["steady"] |= {"hosts": ["a"], "standbys": 0}
+        self.describe()
+        self.field = self.start("field", self.plant, "field")
+        self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
+        self.wait_for_hosts()
+        self.wait_for_state("degraded")
+        self.lines["steady"]["hosts"] = ["c"]
+        self.deploy()
+        self.kill("a")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.assert_steady_never_restarted()
+
+    def test_a_move_to_a_host_that_is_not_in_service_is_refused(self):
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.describe()
+        self.start_apart()
+        self.hosts["d"] = 4
+        self.lines["steady"]["hosts"] = ["a", "b", "d"]
+        self.assertIn("First add that host by a deploy of its own", self.deploy(status=1))
+        self.assert_steady_never_restarted()
+
+    def test_a_plant_that_has_grown_uses_its_spares_and_shrinks_again(self):
+        self.start_apart()
+        self.hosts.update(d=4, e=5)
+        self.deploy("--keep-seats")
+        for host in "de":
+            self.servers[host] = self.start("host", self.plant, host)
+        self.wait_until_whole()
+        for host in "ab":
+            self.kill(host)
+            self.wait_for(lambda: host not in self.hosts_with_copies(), "another standby")
+            del self.hosts[host]
+            self.deploy()
+        self.assertEqual(self.hosts_with_copies(), set("cde"))
+        self.kill("c")
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.assert_steady_never_restarted()

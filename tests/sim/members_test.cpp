@@ -1,0 +1,312 @@
+// A running controller gains and loses seats. docs/internals/membership.md has the rules.
+#include <numeric>
+
+#include "reseater.hpp"
+#include "scenario.hpp"
+#include "stock_line.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using Hosts = Reseater::Hosts;
+
+/// VPLC_SEEDS makes a longer campaign of the random tests.
+std::uint64_t seeds(std::uint64_t usual) {
+  const char* given = std::getenv("VPLC_SEEDS");
+  return given != nullptr ? std::stoull(given) : usual;
+}
+
+struct Site : Trial {
+  Site(const Shape& given, const Hosts& founders, std::uint64_t seed = 1)
+      : Trial(given, small_plant(given, seed)), reseater(world, founders) {
+    start();
+  }
+  ~Site() {
+    finish();
+    EXPECT_THAT(world.auditor().failures(), testing::IsEmpty())
+        << "seed " << world.setup().seed << ": " << story();
+  }
+
+  void crash(const Hosts& hosts) {
+    for (const std::uint32_t host : hosts) world.host(host).crash();
+  }
+  /// The couplers forget their epochs.
+  void cut_power() {
+    for (std::uint32_t host = 0; host < world.host_count(); ++host) world.host(host).crash();
+    for (const bool on : {false, true}) {
+      for (std::uint32_t each = 0; each < shape.machines() * shape.couplers; ++each)
+        world.machine(0).set_power(each, on);
+    }
+  }
+  void start_only(const Hosts& hosts) {
+    for (const std::uint32_t host : hosts) world.host(host).start();
+  }
+  bool becomes_healthy() {
+    run_periods(4);
+    return world.run_until([&] { return world.all_healthy(); }, 5s);
+  }
+  void write(std::uint32_t value) {
+    // The primary may be just changing places.
+    const auto is_done = [&] { return write_tag(world, 0, "BatchTarget", value) == Outcome::done; };
+    EXPECT_TRUE(world.run_until(is_done, 1s));
+  }
+  auto value() { return read_tag(world, 0, "BatchTarget"); }
+  Outcome resume_at(std::uint32_t host, bool force) {
+    const auto prepare = [&](replica::Request& request) {
+      request.kind = replica::Request::Kind::restart;
+      request.force = force;
+    };
+    return world.call(host, {0, prepare, 3s, {}});
+  }
+  Hosts draw_hosts(std::size_t fewest, std::size_t most) {
+    Hosts hosts(world.host_count());
+    std::iota(hosts.begin(), hosts.end(), 0);
+    for (std::size_t at = 0; at < hosts.size(); ++at)
+      std::swap(hosts[at], hosts[at + world.random().below(hosts.size() - at)]);
+    hosts.resize(fewest + world.random().below(most - fewest + 1));
+    return hosts;
+  }
+
+  Reseater reseater;
+};
+
+Shape shape_for(std::uint64_t seed) {
+  return {.hosts = 8,
+          .standbys = seed % 2 == 0 ? 1U : 2U,
+          .period = 10ms,
+          .clients = 1,
+          .coordinator = seed % 3 == 0,
+          .coordinators_standbys = seed % 2 == 0 ? 1U : 2U};
+}
+
+constexpr Shape kQuiet{.hosts = 8, .standbys = 2, .period = 10ms, .clients = 0};
+
+TEST(Members, ChangeWithNoLateOrDegradedScan) {
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    Site site(shape_for(seed), {0, 1, 2}, seed);
+    site.demand_deadlines();
+    site.demand_every_cycle();
+    const std::uint64_t claims = site.world.auditor().count(Milestone::claimed);
+    const std::uint64_t flagged = site.world.auditor().flagged_outputs();
+    for (int move = 0; move < 3; ++move) {
+      ASSERT_TRUE(site.reseater.move_to(site.draw_hosts(3, 6))) << "seed " << seed;
+      ASSERT_TRUE(site.world.run_until([&] { return site.world.all_complete(); }, 5s)) << seed;
+    }
+    EXPECT_EQ(site.world.auditor().count(Milestone::claimed), claims) << "seed " << seed;
+    EXPECT_EQ(site.world.auditor().flagged_outputs(), flagged) << "seed " << seed;
+    site.drain_clients();
+    site.count_pulses();
+  }
+}
+
+TEST(Members, OutliveAnyOneFaultAtAnyStep) {
+  for (std::uint64_t seed = 1; seed <= seeds(60); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(shape_for(seed), seed % 5 < 3 ? Hosts{0, 1, 2} : Hosts{0, 1, 2, 3, 4}, seed);
+    World& world = site.world;
+    site.demand_deadlines();
+    const Hosts goal = site.draw_hosts(3, 6);
+    site.reseater.set_out_for(goal);
+    site.run_periods(20 + 100 * world.random().fraction());
+    const std::vector<std::uint32_t>& seats = world.layout()->controllers[0].seats;
+    const std::uint32_t victim = world.random().chance(0.4)
+                                     ? world.primary(0).value_or(0)
+                                     : seats[world.random().below(seats.size())];
+    const Duration length = site.draw_length(400);
+    const std::uint64_t kind = world.random().below(3);
+    site.tell(testing::PrintToString(std::tuple(kind, victim, to_ms(length), goal)));
+    if (kind == 0) world.host(victim).crash();
+    if (kind == 1) world.host(victim).freeze(length);
+    if (kind == 2) world.cut(world.around(bit(victim)), length);
+    world.run_for(length);
+    world.start_hosts();
+    ASSERT_TRUE(site.reseater.move_to(goal));
+    EXPECT_TRUE(site.becomes_healthy());
+    site.drain_clients();
+    site.count_pulses();
+  }
+}
+
+TEST(Members, KeepEveryWriteThroughAPowerCutAtAnyStep) {
+  for (std::uint64_t seed = 1; seed <= seeds(30); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Shape shape = shape_for(seed);
+    shape.clients = 0;
+    Site site(shape, {0, 1, 2}, seed);
+    World& world = site.world;
+    world.excuse_deadlines();
+    const Hosts goal = site.draw_hosts(2, 6);
+    site.reseater.set_out_for(goal);
+    site.run_periods(20 + 80 * world.random().fraction());
+    site.write(7);
+    site.run_periods(5 * world.random().fraction());
+    const bool is_clean = seed % 4 == 0;
+    ASSERT_TRUE(!is_clean || world.stop_cleanly());
+    site.cut_power();
+    world.start_hosts();
+    if (!is_clean) {
+      world.run_for(2s);
+      ASSERT_TRUE(world.resume(0));
+    }
+    ASSERT_TRUE(site.reseater.move_to(goal));
+    EXPECT_EQ(site.value(), 7);
+    EXPECT_FALSE(world.status(0).halts.by_operator);
+  }
+}
+
+TEST(Members, FormerOnesStartNothingFromTheirOldDisksAndLayouts) {
+  Site site(kQuiet, {0, 1, 2});
+  World& world = site.world;
+  world.excuse_deadlines();
+  const Layout first = world.layout();
+  site.write(1);
+  ASSERT_TRUE(world.stop_cleanly());
+  const auto ended = world.host(0).disk().contents();
+  world.start_hosts();
+  ASSERT_TRUE(site.becomes_healthy());
+  ASSERT_TRUE(site.reseater.move_to({3, 4, 5}));
+  site.write(2);
+  site.cut_power();
+
+  site.reseater.uninformed = 0b111;
+  world.host(0).disk().replace(ended);
+  for (const std::uint32_t host : {0, 1, 2}) world.host(host).adopt(first);
+  site.start_only({0, 1, 2});
+  world.run_for(10s);
+  for (const std::uint32_t host : {0, 1, 2}) {
+    for (const bool force : {false, true}) EXPECT_NE(site.resume_at(host, force), Outcome::done);
+  }
+  EXPECT_FALSE(world.primary(0));
+
+  world.start_hosts();
+  world.run_for(2s);
+  ASSERT_TRUE(world.resume(0));
+  EXPECT_EQ(site.value(), 2);
+}
+
+TEST(Members, OneThatComesBackDoesNotStandInForTheOnlyDisk) {
+  Site site(kQuiet, {0, 1});
+  World& world = site.world;
+  world.excuse_deadlines();
+  site.write(1);
+  ASSERT_TRUE(site.reseater.move_to({0}));
+  site.write(2);
+  site.reseater.set_out_for({0, 1});
+  ASSERT_TRUE(world.run_until([&] { return std::popcount(world.status(0).counted) == 2; }, 5s));
+  world.run_for(kQuiet.period);
+  site.cut_power();
+  world.host(0).disk().replace({});
+  world.start_hosts();
+  world.run_for(2s);
+  EXPECT_EQ(site.resume_at(1, false), Outcome::state_on_lost_disks);
+}
+
+TEST(Members, DeadOnesAreReplacedOrDroppedDownToThree) {
+  for (const bool has_couplers : {true, false}) {
+    Shape shape = kQuiet;
+    shape.coordinator = !has_couplers;
+    shape.clients = 1;
+    Site site(shape, {0, 1, 2, 3, 4, 5});
+    site.demand_deadlines();
+    Hosts alive{0, 1, 2, 3, 4, 5, 6, 7};
+    while (alive.size() > 3) {
+      const std::uint32_t victim = site.world.primary(0).value();
+      site.crash({victim});
+      std::erase(alive, victim);
+      ASSERT_TRUE(site.becomes_healthy()) << alive.size();
+      Hosts goal = alive;
+      goal.resize(std::min<std::size_t>(goal.size(), 6));
+      ASSERT_TRUE(site.reseater.move_to(goal)) << alive.size();
+      ASSERT_TRUE(site.world.run_until([&] { return site.world.all_complete(); }, 20s));
+    }
+    site.drain_clients();
+  }
+}
+
+TEST(Members, AMinorityChangesNothing) {
+  Site site(kQuiet, {0, 1, 2, 3, 4});
+  site.world.excuse_deadlines();
+  site.crash({2, 3, 4});
+  EXPECT_FALSE(site.reseater.move_to({0, 1, 5, 6, 7}, 10s));
+  EXPECT_EQ(site.world.status(0).counted, 0b11111);
+  site.start_only({2});
+  EXPECT_TRUE(site.reseater.move_to({0, 1, 5, 6, 7}));
+}
+
+TEST(Members, AHostThatIsNotUpYetDoesNotCount) {
+  Site site(kQuiet, {0, 1, 2});
+  World& world = site.world;
+  world.excuse_deadlines();
+  site.crash({3, 4, 5, 6, 7});
+  EXPECT_FALSE(site.reseater.move_to({0, 1, 2, 3, 4, 5}, 2s));
+  site.write(5);
+  ASSERT_TRUE(world.stop_cleanly());
+  site.start_only({0, 1, 2});
+  ASSERT_TRUE(site.becomes_healthy());
+  EXPECT_EQ(site.value(), 5);
+  world.start_hosts();
+  EXPECT_TRUE(site.reseater.move_to({0, 1, 2, 3, 4, 5}));
+}
+
+TEST(Members, AStepIsTakenBackIfTheNewcomerDies) {
+  Site site(kQuiet, {0, 1, 2});
+  World& world = site.world;
+  site.crash({2});
+  site.reseater.set_out_for({0, 1, 2, 3});
+  ASSERT_TRUE(world.run_until([&] { return world.host(3).status(0).birth != 0; }, 5s));
+  world.host(3).disk().set_delay(100s);
+  ASSERT_TRUE(world.run_until([&] { return world.status(0).counted == 0b1111; }, 5s));
+  site.crash({3});
+  EXPECT_TRUE(world.run_until(
+      [&] { return world.status(0).counted == 0b111 && !world.status(0).seats_changing; }, 10s));
+}
+
+/// It begins on the first three of seven hosts.
+struct StockSite {
+  explicit StockSite(std::uint64_t seed)
+      : line(stock::setup_of(seed, stock::kPeriod * 3 / 2, {}, 7), [this](World& world) {
+          reseater.emplace(world, Hosts{0, 1, 2});
+        }) {}
+
+  std::optional<Reseater> reseater;
+  stock::Line line;
+};
+
+TEST(Members, StockDevicesOutliveAnyOneDeathAtAnyStep) {
+  const std::array<Hosts, 4> goals{{{0, 1, 2, 3}, {3, 4, 5}, {6, 0, 4, 5}, {1, 3, 2}}};
+  for (std::uint64_t seed = 1; seed <= seeds(40); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    StockSite site(seed);
+    World& world = site.line.world;
+    ASSERT_TRUE(site.reseater->move_to(goals[world.random().below(goals.size())]));
+    const Hosts& goal = goals[world.random().below(goals.size())];
+    site.reseater->set_out_for(goal);
+    world.run_for(between(world.random(), {}, 1s));
+    const std::vector<std::uint32_t>& seats = world.layout()->controllers[0].seats;
+    world.host(seats[world.random().below(seats.size())]).crash();
+    world.run_for(between(world.random(), 100ms, 1s));
+    world.start_hosts();
+    ASSERT_TRUE(site.reseater->move_to(goal));
+    EXPECT_LE(site.line.longest_gap(), 3);
+    EXPECT_EQ(site.line.motor_starts(), 1);
+  }
+}
+
+TEST(Members, ASpareProtectsStockDevicesAfterADeath) {
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    StockSite site(seed);
+    World& world = site.line.world;
+    ASSERT_TRUE(site.reseater->move_to({0, 1, 2, 3}));
+    world.run_for(1s);
+    world.host(seed % 4).crash();
+    world.run_for(2s);
+    EXPECT_EQ(world.status(0).state, RunState::protected_);
+    world.host((seed + 1 + seed / 4 % 3) % 4).crash();
+    world.run_for(1s);
+    EXPECT_LE(site.line.longest_gap(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace vplc::sim
