@@ -82,4 +82,19 @@ On two CPUs of a 32-core machine that had a load of 60 to 80 from other work:
 |---|---|
 | 32 drives on cams of 64 points, with five blocks each (`bench/st/cams.st`) | 4.88, 4.82 and 4.84 µs a scan |
 | The rotary filler in the simulator, 20 kills | Held. 50,000 outputs equal to the reference, a longest gap of 1.06 periods, and no following error |
-| The same in a drill of 30 s, first run | Late. No wrong output and no following error, but stalls of up to 14 ms tripped the drives from 19.5 s on |
+
+Seven drills of the example had 20 kills each, at loads of 66 to 109. All had no wrong output and no following error.
+
+| Run | Verdict | Longest gap, in periods | Stall in that gap, of two or three hosts at once |
+|---|---|---|---|
+| 1 | Late, 45 trips | 7.40 | 14 ms |
+| 2 | **Held**, with 191 bottles and no fault | 1.22 | |
+| 3 | Late, 10 trips | 3.26 | 4.4 ms |
+| 4 | Late, 5 trips | 3.76 | 5.4 ms |
+| 5 | Late, 20 trips | 3.73 | 5.3 ms |
+| 6 | **Held**, with 191 bottles and no fault | 1.80 | 2.2 ms |
+| 7 | Late, 55 trips | 4.56 | 4.1 ms |
+
+In each late run the filler stood from its first trip on, as it should, so only runs 2 and 6 show it in step through all kills. No run has had a quiet machine.
+
+The page's trace of a program at first followed the axes' own code. That took 1.2 million steps for six axes, and gave up at 32. It now takes a call of an axis as a write of unknown values.

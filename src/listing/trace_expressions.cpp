@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "listing/tracer.hpp"
+#include "st/drives.hpp"
 #include "st/front/l5x/operands.hpp"
 #include "st/prescan.hpp"
 
@@ -321,7 +322,17 @@ Term Tracer::invoke(const Expression& source, const st::Pou& callee,
       store(variable(parameter, call), given, argument.position);
     }
   }
-  if (compositor_ != nullptr) enter(call, source.position);
+  if (compositor_ != nullptr && self && st::is_axis(*self->type)) {
+    // An axis's own code would take up all the steps that a trace may have.
+    store(*self, kUnknown, source.position);
+    if (document_.is_logix) store(anywhere(wide_), kUnknown, source.position);
+    for (const st::Variable& each : callee.variables) {
+      if (each.storage == Storage::reference || &each == callee.result)
+        store(variable(each, call), kUnknown, source.position);
+    }
+  } else if (compositor_ != nullptr) {
+    enter(call, source.position);
+  }
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
     produced_ = load(variable(parameter_of(output), call), output.position);

@@ -1,6 +1,7 @@
 // The motion instructions of Logix.
 #include <cmath>
 
+#include "listing/listing.hpp"
 #include "motion/rig.hpp"
 #include "st/logix_export.hpp"
 
@@ -231,6 +232,20 @@ TEST_F(Logix, RegistersAMarkInItsWindowUnlessItIsDisarmed) {
   EXPECT_EQ(rig_.get("S.", "RegEvent1ArmedStatus RegEvent1Status"), "1 0");
   pulse(kDisarm);
   EXPECT_EQ(rig_.get("", "S.RegEvent1ArmedStatus c[18].IP c[18].PC c[19].DN"), "0 0 0 1");
+}
+
+TEST_F(Logix, IsShownTrulyOnThePage) {
+  const listing::Listing listing(compiled());
+  ASSERT_TRUE(listing.trace.is_whole);
+  rig_.scan();
+  for (int scan = 2; scan < 40; ++scan) {
+    rig_.set("", fmt::format("go={}", 1 << (scan < 20 ? kOn : kAdd)));
+    rig_.scan();
+    ASSERT_TRUE(listing::Replay(listing.trace, listing.document.plan,
+                                {rig_.image(), rig_.image_before_scan(), true, kPeriod * scan})
+                    .is_sound())
+        << scan;
+  }
 }
 
 TEST(LogixMotion, RefusesWhatItLacksByName) {

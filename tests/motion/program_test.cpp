@@ -118,7 +118,16 @@ TEST(Change, OfTheProgramKeepsEveryAxisOnItsPathButARestartDoesNot) {
 TEST(Listing, ShowsAProgramWithAxes) {
   const auto program = compile_files({"examples/rotary/filler.st", "examples/rotary/drives.st"});
   const listing::Listing listing(program);
-  EXPECT_TRUE(listing.trace.is_whole);
+  ASSERT_TRUE(listing.trace.is_whole);
+  EXPECT_TRUE(listing::Listing(compile_files({"bench/st/cams.st"})).trace.is_whole);
+  Rig rig(program, {8, 8, 8, 8, 8});
+  for (int scan = 1; scan <= 40; ++scan) {
+    rig.scan();
+    ASSERT_TRUE(listing::Replay(listing.trace, listing.document.plan,
+                                {rig.image(), rig.image_before_scan(), true, kPeriod * scan})
+                    .is_sound())
+        << scan;
+  }
   for (const auto& [name, unit] : listing.units)
     EXPECT_FALSE(
         page_of(listing, {name}, {.after = program->initial_image(), .ran = false}).empty());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <deque>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -26,7 +27,9 @@ std::shared_ptr<const st::Program> compile_files(const std::vector<std::string>&
 
 std::shared_ptr<const st::Program> compile_text(const std::string& text,
                                                 st::CompileOptions options) {
-  const st::TemporaryFolder folder;
+  // A listing reads its program's file again.
+  static std::deque<st::TemporaryFolder> folders;
+  const st::TemporaryFolder& folder = folders.emplace_back();
   write_file(folder.path() / "main.st", text);
   return compile_files({folder.path() / "main.st"}, std::move(options));
 }
@@ -112,13 +115,13 @@ void Rig::scan(int count) {
     }
     if (inputs) std::ranges::copy(*inputs, sensed.begin());
     std::copy_n(sensed.begin(), program_->inputs().size, &image_[program_->inputs().offset]);
-    const Bytes before = image_;
+    before_ = image_;
     Bytes marks(image_.size() / st::kLineBytes);
     const st::Fault fault = program_->scan(image_.data(), time_ += kPeriod, marks.data());
     if (fault) throw std::runtime_error(program_->describe(fault));
     for (std::size_t line = 0; line < marks.size(); ++line) {
       const std::size_t at = line * st::kLineBytes;
-      if (marks[line] == 0 && std::memcmp(&before[at], &image_[at], st::kLineBytes) != 0)
+      if (marks[line] == 0 && std::memcmp(&before_[at], &image_[at], st::kLineBytes) != 0)
         throw std::runtime_error(fmt::format("line {} changed, and was not marked", line));
     }
     // Outputs are applied half a period after their inputs were sampled.

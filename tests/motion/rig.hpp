@@ -53,6 +53,9 @@ class Rig {
   /// As in a deploy, or with `warm` as in a start from disk.
   void change_to(std::shared_ptr<const st::Program> program, bool warm = false);
 
+  [[nodiscard]] ByteView image() const { return image_; }
+  [[nodiscard]] ByteView image_before_scan() const { return before_; }
+
   model::State drives;
   /// Inputs that the program gets in place of the drives'.
   std::optional<Bytes> inputs;
@@ -66,6 +69,7 @@ class Rig {
   std::unique_ptr<model::Model> model_;
   std::map<std::string, st::Tag> tags_;
   Bytes image_;
+  Bytes before_;
   Bytes outputs_;
   Duration time_{};
 };
