@@ -3,7 +3,7 @@
 #include <list>
 #include <set>
 
-#include "device/load.hpp"
+#include "base/device_load.hpp"
 #include "field/crew.hpp"
 
 namespace vplc::field {
@@ -17,13 +17,13 @@ constexpr int kDevicePriority = 60;
 struct DevicePlace::Thread {
   device::Loop loop;
   std::multiset<Address> addresses;
-  std::int64_t load = 0;
+  double load = 0;
   std::jthread running;
 };
 
 DevicePlace::DevicePlace(const DeviceMap& device, Duration period, os::Shortfalls& shortfalls)
     : address_{device.address.ip, device.address.port},
-      load_(device::load_of(device, period)),
+      load_(cpu_of_device(device, period)),
       thread_(choose()) {
   if (thread_.addresses.empty()) {
     thread_.running =
@@ -50,7 +50,7 @@ DevicePlace::Thread& DevicePlace::choose() const {
       threads, [this](const Thread& each) { return each.addresses.contains(address_); });
   if (chosen != threads.end()) return *chosen;
   chosen = std::ranges::find_if(
-      threads, [this](const Thread& each) { return device::has_room(each.load, load_); });
+      threads, [this](const Thread& each) { return thread_has_room(each.load, load_); });
   return chosen != threads.end() ? *chosen : threads.emplace_back();
 }
 

@@ -25,7 +25,7 @@ class DevicePlace {
   [[nodiscard]] Thread& choose() const;
 
   Address address_;
-  std::int64_t load_;
+  double load_;
   Thread& thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "base/device_load.hpp"
 #include "plant/placement/exposure.hpp"
 #include "plant/scratch.hpp"
 
@@ -35,6 +36,21 @@ TEST_F(Capacity, APlantThatFitsOnlyWithEveryHostUpDoesNotFit) {
   }
   EXPECT_FALSE(assessed(plant).fits);
   EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("of its busiest core")));
+}
+
+TEST_F(Capacity, StockDevicesCountOnTheirPrimary) {
+  Plant plant =
+      generated({.hosts = 3, .controllers = "2ms=3", .couplers = 15, .io = IoKind::enip});
+  double usual = 0;
+  double worst = 0;
+  for (const HostForecast& host : forecast(plant)) {
+    usual += host.usual.devices;
+    worst = std::max(worst, host.worst.devices - host.usual.devices);
+  }
+  EXPECT_NEAR(usual, 45 * cpu_of_device(plant.controllers[0].io.devices[0], 2ms), 1e-6);
+  EXPECT_GT(worst, 0);
+  for (DeviceMap& device : plant.controllers[0].io.devices) device.enip.value().rpi = 1us;
+  EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("the stock devices of")));
 }
 
 TEST_F(Capacity, ALinkCarriesEveryChangedByte) {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "device/load.hpp"
+#include "base/device_load.hpp"
 #include "host/devices/task.hpp"
 #include "os/clock.hpp"
 
@@ -13,10 +13,10 @@ namespace {
 
 constexpr Duration kBetweenTries = std::chrono::seconds(1);
 
-std::int64_t load_of(const replica::Spec& spec) {
-  std::int64_t load = 0;
+double load_of(const replica::Spec& spec) {
+  double load = 0;
   for (const DeviceMap& device : spec.io.devices) {
-    if (has_bit(spec.io.in_use(), device.coupler)) load += device::load_of(device, spec.period);
+    if (has_bit(spec.io.in_use(), device.coupler)) load += cpu_of_device(device, spec.period);
   }
   return load;
 }
@@ -31,7 +31,7 @@ struct DeviceThreads::Thread {
         }) {}
 
   device::Loop loop;
-  std::int64_t load = 0;
+  double load = 0;
   std::jthread thread;
 };
 
@@ -84,7 +84,7 @@ class DeviceThreads::Port final : public replica::DevicePort {
   DeviceThreads& threads_;
   std::string controller_;
   std::shared_ptr<DeviceTask> task_;
-  std::int64_t share_;
+  double share_;
   Thread* thread_ = nullptr;
   Instant seek_at_ = Instant::min();
   std::optional<DeviceTroubles> trouble_;
@@ -95,9 +95,9 @@ DeviceThreads::DeviceThreads(os::ThreadSetup setup, bool loopback)
 
 DeviceThreads::~DeviceThreads() = default;
 
-DeviceThreads::Thread& DeviceThreads::thread_for(std::int64_t share) {
+DeviceThreads::Thread& DeviceThreads::thread_for(double share) {
   const auto idlest = std::ranges::min_element(threads_, {}, &Thread::load);
-  if (idlest != threads_.end() && device::has_room(idlest->load, share)) return *idlest;
+  if (idlest != threads_.end() && thread_has_room(idlest->load, share)) return *idlest;
   try {
     return threads_.emplace_back(setup_);
   } catch (const std::system_error&) {

@@ -23,7 +23,7 @@ class DeviceThreads {
   class Port;
 
   /// Throws std::system_error if there is none, and the machine gives none.
-  Thread& thread_for(std::int64_t share);
+  Thread& thread_for(double share);
 
   os::ThreadSetup setup_;
   bool loopback_;

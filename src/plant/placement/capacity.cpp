@@ -14,17 +14,20 @@ namespace {
 
 /// Above this, queues make scans late well before the resource is full.
 constexpr double kComfortable = 0.7;
+/// For stock devices, whose cost differs more between machines.
+constexpr double kHopeless = 2;
 
 struct HostLoad {
   std::array<double, kMaxCores> cores{};
   double bits_out = 0;
   double bits_in = 0;
+  double devices = 0;
   /// By period class, the most that a lane takes besides its copies.
   std::array<double, kPeriodClasses> lanes{};
 
   [[nodiscard]] Usage usage(const Host& host) const {
     return {std::reduce(lanes.begin(), lanes.end(), *std::ranges::max_element(cores)),
-            std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second)};
+            std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second), devices};
   }
 };
 
@@ -71,6 +74,7 @@ class Loads {
     lane = std::max(lane, factor_of_networks(plant_) * cpu_of_lane(controller.period));
     load.bits_out += sign * work.bits_out;
     load.bits_in += sign * work.bits_in;
+    load.devices += sign * work.devices;
   }
 
   const Plant& plant_;
@@ -115,6 +119,12 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
       (scan > each.period ? result.overloads : result.warnings)
           .push_back(fmt::format("a scan of {} takes {:.2f}ms of its {} period", each.name,
                                  to_ms(scan), format_duration(each.period)));
+    }
+    if (const double devices = cpu_of_devices(each); devices > kComfortable) {
+      (devices > kHopeless ? result.overloads : result.warnings)
+          .push_back(fmt::format("the stock devices of {} need {:.0f}% of the one core that they "
+                                 "can use. Lengthen its period, 'rpi' or 'poll', or split it",
+                                 each.name, 100 * devices));
     }
     const Controller* mate = &each;
     for (const std::uint32_t host : each.seats) {
@@ -188,7 +198,7 @@ std::vector<HostForecast> forecast(const Plant& plant) {
     for (const auto& [host, load] : after.hosts) {
       const Usage usage = load.usage(plant.hosts[host]);
       Usage& worst = hosts[host].worst;
-      worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link)};
+      worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link), std::max(worst.devices, usage.devices)};
     }
   }
   return hosts;

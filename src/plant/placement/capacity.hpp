@@ -10,6 +10,8 @@ namespace vplc::plant {
 struct Usage {
   double cpu = 0;   ///< Of its busiest core.
   double link = 0;  ///< In the busier direction.
+  /// The cores that its stock devices take besides, which may be any of the machine's.
+  double devices = 0;
 };
 
 struct HostForecast {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/bits.hpp"
+#include "base/device_load.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -41,6 +42,8 @@ constexpr double kCheckerSecondsPerExchange = 1e-6;
 constexpr double kFactorOfTwoNetworks = 1.4;
 /// Ethernet, IP, UDP, and vplc's own header and signature.
 constexpr double kHeaderBytes = 130;
+/// The same with a stock protocol's header.
+constexpr double kStockHeaderBytes = 90;
 constexpr double kPayloadBytes = 1'400;
 
 double bits_of(double datagrams, double bytes) {
@@ -104,6 +107,16 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
     work.cpu += frames * kSecondsToSend;
     work.bits_out += bits_of(frames, outputs);
   }
+  if (rank == 0 && controller.io.is_direct()) {
+    work.devices = cpu_of_devices(controller);
+    for (const DeviceMap& device : controller.io.devices) {
+      const CouplerMap& coupler = controller.io.couplers[device.coupler];
+      const double messages = messages_per_second(device, controller.period);
+      const double exchanges = device.enip ? messages : rate;
+      work.bits_in += 8 * (messages * kStockHeaderBytes + exchanges * coupler.inputs.size);
+      work.bits_out += 8 * (messages * kStockHeaderBytes + exchanges * coupler.outputs.size);
+    }
+  }
   work.cpu = work.cpu * factor_of_networks(plant) + (rank == 0 ? controller.scan_load() : 0);
   return work;
 }
@@ -111,9 +124,18 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
 std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controller) {
   std::vector<double> loads(copies_of(controller, controller.seats.size()));
   for (std::size_t rank = 0; rank < loads.size(); ++rank) {
-    loads[rank] = work_of(plant, controller, rank, loads.size()).cpu;
+    const Work work = work_of(plant, controller, rank, loads.size());
+    loads[rank] = work.cpu + work.devices;
   }
   return loads;
+}
+
+double cpu_of_devices(const Controller& controller) {
+  double cpu = 0;
+  for (const DeviceMap& device : controller.io.devices) {
+    if (controller.io.is_direct()) cpu += cpu_of_device(device, controller.period);
+  }
+  return cpu;
 }
 
 Work work_between_hosts(const Flow& flow) {

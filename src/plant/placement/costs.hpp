@@ -12,6 +12,8 @@ struct Work {
   double cpu = 0;
   double bits_out = 0;
   double bits_in = 0;
+  /// In cores too, on threads of their own.
+  double devices = 0;
 };
 
 double scans_per_second(const Controller& controller);
@@ -26,9 +28,11 @@ std::size_t copies_of(const Controller& controller, std::size_t hosts);
 /// For one of `copies`. `rank` is 0 for the primary, and then counts the standbys.
 Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
              std::size_t copies);
-/// The same for its usual copies, by seat, in cores.
+/// The same for its usual copies, by seat, in cores and with their devices.
 std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controller);
-/// What they take besides, on lanes that sleep and have little else to do.
+/// The cores that its primary needs for the stock devices, all on one thread.
+double cpu_of_devices(const Controller& controller);
+/// What its copies take besides, on lanes that sleep and have little else to do.
 double cpu_of_waking(const Controller& controller);
 /// What a flow adds to a primary's work, if the other primary is on another host.
 Work work_between_hosts(const Flow& flow);

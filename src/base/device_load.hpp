@@ -1,0 +1,32 @@
+// What stock devices cost whoever drives them. journal/many-devices.md has the measurements.
+#pragma once
+
+#include "base/device_map.hpp"
+
+namespace vplc {
+
+/// Packets each way for an adapter, and requests for a Modbus device.
+inline double messages_per_second(const DeviceMap& device, Duration period) {
+  if (device.enip) return 1000 / to_ms(device.enip->rpi);
+  const std::size_t requests =
+      device.reads.size() + device.writes.size() + (device.watchdog_register ? 1 : 0);
+  return static_cast<double>(requests) * 1000 /
+         to_ms(device.poll > Duration() ? std::min(period, device.poll) : period);
+}
+
+/// In cores.
+inline double cpu_of_device(const DeviceMap& device, Duration period) {
+  constexpr double kSecondsPerPacket = 36e-6;
+  constexpr double kSecondsPerRequest = 17e-6;
+  return messages_per_second(device, period) *
+         (device.enip ? kSecondsPerPacket : kSecondsPerRequest);
+}
+
+/// A takeover doubles a thread's load, and all of its devices wait for each other then.
+inline bool thread_has_room(double load, double more) {
+  constexpr double kMostLoad = 0.25;
+  constexpr double kRounding = 1e-9;
+  return load < kRounding || load + more <= kMostLoad;
+}
+
+}  // namespace vplc
