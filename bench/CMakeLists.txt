@@ -1,5 +1,7 @@
 add_executable(floor floor.cpp)
 target_link_libraries(floor PRIVATE vplc_host)
+add_executable(frame_costs frame_costs.cpp)
+target_link_libraries(frame_costs PRIVATE vplc_device)
 add_executable(listing listing.cpp)
 target_link_libraries(listing PRIVATE vplc_listing)
 add_executable(modbus_device modbus_device.cpp)

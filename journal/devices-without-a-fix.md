@@ -67,7 +67,7 @@ An old output followed a newer one 6 times in three minutes, and twice in two wi
 The moves under 3% of loss were of the second kind and, for each of those, a return of the third. All six needed a device that carries out a write after a later one from another connection, which the manual rules out.
 
 The other way was for the successor to wait for its predecessor's word. That needs a new message, and a lost write would then pause the outputs for as long as the successor waits. With the way chosen it only puts off the handover.
-After eight scans it goes ahead anyway, or a device that always takes over half a period would keep a host from being drained. With the default `watchdog`, one that has held a write for so long has tripped.
+After eight periods or 2 s it goes ahead anyway, or a device that always takes over half a period would keep a host from being drained. With the default `watchdog`, one that has held a write for so long has tripped.
 
 **A pulse during a death.** A proof holds only for a device that one host at a time may read: one whose watchdog any request feeds, or an adapter with unicast inputs. For all others it is a missing feature, and the loss is told by status bit 4.
 

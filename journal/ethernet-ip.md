@@ -71,4 +71,4 @@ Only OpENer's file has been checked against its adapter.
 - Each of these made a test fail: no jump, no deadline on outputs, no check of the connection's id, rules that match ARP too, and no question to the adapter.
 - The fuzzers ran 1.3 million EDS files, before texts were added, and 59 million packets, and found nothing.
 - Of the device thread's time at 2 ms, 38% is `ppoll` with its sleeps, and 32% is `sendmsg` with the virtual switch. Reading inputs only when a packet is sent would
-  save wake-ups, and age inputs by up to an RPI. It was not tried.
+  save wake-ups, and age inputs by up to an RPI. [The cyclic path](cyclic-path.md) now reads them just before each scan.

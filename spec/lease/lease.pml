@@ -7,6 +7,9 @@
  * Each timer counts down on its own host's clock. In any WAIT + 1 ticks, SLIPS times one host's
  * clock may miss a tick or count it twice. A request is on the wire for up to FLIGHT ticks.
  *
+ * With ARP, a request is an announcement of an adapter's moving address, which needs only the lease.
+ * One may draw the address back, but not once a later primary has waited: its next one is final.
+ *
  * Each NO_... setting takes one rule out. */
 
 #ifndef LEASE
@@ -45,7 +48,7 @@ byte owner, secure, scans, wins;
 byte on_wire[COPIES], flight[COPIES];
 byte device;
 byte slips = SLIPS, refill;
-bool one_writer = true, never_back = true;
+bool one_writer = true, never_back = true, address_stays = true;
 
 #define MAY_WRITE(c) (copy[c].lease > 0 && copy[c].wait == 0)
 #define LESS(timer, by) timer = (timer > by -> timer - by : 0)
@@ -102,6 +105,8 @@ inline take(c, from) {
 #define PASSES(c) (copy[c].lease > 0)
 #endif
 
+#define IS_LATER(other, c) (MAY_WRITE(other) && (copy[other].outputs & ~on_wire[c]) != 0)
+
 proctype host(byte c) {
   do
   :: d_step { copy[c].is_primary && scans < SCANS ->
@@ -134,7 +139,9 @@ proctype host(byte c) {
 #endif
      }
 
-#ifndef NO_DEVICE
+#ifdef ARP
+  :: d_step { copy[c].lease > 0 -> copy[c].checked = copy[c].outputs }
+#elif !defined(NO_DEVICE)
   :: d_step { MAY_WRITE(c) -> copy[c].checked = copy[c].outputs }
 #endif
   :: d_step { copy[c].checked != 0 && on_wire[c] == 0 ->
@@ -142,9 +149,14 @@ proctype host(byte c) {
        flight[c] = (PASSES(c) -> FLIGHT : 0);
        copy[c].checked = 0 }
   :: d_step { on_wire[c] != 0 ->
+#ifdef ARP
+       address_stays = !IS_LATER((c + 1) % COPIES, c) && !IS_LATER((c + 2) % COPIES, c);
+       assert(address_stays);
+#else
        never_back = (device & ~on_wire[c]) == 0;
        assert(never_back);
        device = on_wire[c];
+#endif
        on_wire[c] = 0;
        flight[c] = 0 }
 

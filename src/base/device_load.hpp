@@ -1,4 +1,4 @@
-// What stock devices cost whoever drives them. journal/many-devices.md has the measurements.
+// What stock devices cost whoever drives them. journal/cyclic-path.md has the measurements.
 #pragma once
 
 #include "base/device_map.hpp"
@@ -16,7 +16,7 @@ inline double messages_per_second(const DeviceMap& device, Duration period) {
 
 /// In cores.
 inline double cpu_of_device(const DeviceMap& device, Duration period) {
-  constexpr double kSecondsPerPacket = 36e-6;
+  constexpr double kSecondsPerPacket = 15e-6;
   constexpr double kSecondsPerRequest = 17e-6;
   return messages_per_second(device, period) *
          (device.enip ? kSecondsPerPacket : kSecondsPerRequest);

@@ -169,8 +169,10 @@ void print_hosts(const plant::Plant& plant, const std::vector<plant::HostForecas
   const auto busiest = std::ranges::max_element(
       hosts, {}, [](const plant::HostForecast& host) { return host.worst.devices; });
   if (busiest == hosts.end() || busiest->worst.devices < 0.005) return;
-  fmt::print("Stock devices need {:.2f} cores besides on {}, and {:.2f} with one host gone. No host needs more.\n",
-             busiest->usual.devices, plant.hosts[busiest - hosts.begin()].name, busiest->worst.devices);
+  fmt::print(
+      "Stock devices need {:.2f} cores besides on {}, and {:.2f} with one host gone. No host needs "
+      "more.\n",
+      busiest->usual.devices, plant.hosts[busiest - hosts.begin()].name, busiest->worst.devices);
 }
 
 std::vector<std::string> warn_of_names(const plant::Plant& plant) {

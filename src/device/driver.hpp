@@ -32,6 +32,9 @@ class Driver {
   virtual void lease(Instant until) = 0;
   /// They hold until the next. New values go out as soon as they can, and are then repeated.
   virtual void order(const Orders& orders) = 0;
+  /// It will get a step just before each scan. True if its inputs then wait for that, or for any
+  /// other step, and no longer wake the thread.
+  virtual bool pace() { return false; }
   /// A scan has confirmed the values. They go out again, and new inputs are wanted.
   virtual void hurry() = 0;
   /// The device has taken a connection that another host began at that time.

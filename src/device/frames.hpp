@@ -1,4 +1,4 @@
-// How cyclic frames enter and leave a thread, in batches.
+// How cyclic frames enter and leave a thread, in batches. journal/cyclic-path.md compares the ways.
 #pragma once
 
 #include <memory>

@@ -2,9 +2,21 @@
 
 #include <sys/eventfd.h>
 
+#include <utility>
+
 #include "os/clock.hpp"
 
 namespace vplc::device {
+namespace {
+
+struct Turn {
+  std::shared_ptr<Loop::Task> task;
+  /// As of its last step.
+  Waits awaited{};
+  bool is_taken = true;
+};
+
+}  // namespace
 
 Loop::Loop() : bell_(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {}
 
@@ -23,17 +35,28 @@ void Loop::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { ring(); });
   Drivers drivers;
   Waits waits;
-  for (std::vector<std::shared_ptr<Task>> tasks;;) {
+  for (std::vector<Turn> turns;;) {
     const bool is_stopping = stop.stop_requested();
     if (has_added_.exchange(false)) {
       const std::scoped_lock lock(mutex_);
-      std::ranges::move(std::exchange(added_, {}), std::back_inserter(tasks));
+      for (std::shared_ptr<Task>& task : std::exchange(added_, {}))
+        turns.push_back({std::move(task)});
     }
-    std::erase_if(tasks, [&](const auto& task) { return !task->step(drivers, waits, os::now()); });
+    for (Turn& turn : turns) {
+      turn.is_taken = turn.task->take_turn() || turn.is_taken || waits.has_met(turn.awaited);
+      if (turn.is_taken && !turn.task->step(drivers, waits, os::now())) turn.task.reset();
+    }
     drivers.flush();
-    if (is_stopping && tasks.empty()) return;
+    std::erase_if(turns, [](const Turn& turn) { return !turn.task; });
+    if (is_stopping && turns.empty()) return;
     // Only now, since one task's step can make another due.
-    for (const auto& task : tasks) task->await(waits);
+    for (Turn& turn : turns) {
+      if (std::exchange(turn.is_taken, false)) {
+        turn.awaited.forget();
+        turn.task->await(turn.awaited);
+      }
+      waits.add(turn.awaited);
+    }
     waits.until(drivers.filters().renew(waits.woke_at()));
     waits.add(bell_.get(), POLLIN);
     waits.wait();

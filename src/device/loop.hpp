@@ -17,6 +17,9 @@ class Loop {
   class Task {
    public:
     virtual ~Task() = default;
+    /// Whether it wants a step though nothing that it awaits has come. One that shares a
+    /// connection with another task always does.
+    virtual bool take_turn() { return true; }
     virtual void await(Waits& waits) const = 0;
     /// False once it has ended, and has destroyed its drivers.
     virtual bool step(Drivers& drivers, Waits& waits, Instant now) = 0;
@@ -26,7 +29,7 @@ class Loop {
 
   /// Safe in any thread.
   void add(std::shared_ptr<Task> task);
-  /// Gives every task a step. Safe in any thread, and never blocks.
+  /// Asks every task whether it wants a step. Safe in any thread, and never blocks.
   void ring() const;
   /// Returns once it is asked to stop and its tasks have ended.
   void run(const std::stop_token& stop);

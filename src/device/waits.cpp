@@ -17,13 +17,30 @@ void Waits::wait() {
     ready_.resize(std::max<std::size_t>(ready_.size(), each.fd + 1));
     ready_[each.fd] = true;
   }
+  forget();
+}
+
+void Waits::add(const Waits& others) {
+  until(others.due_);
+  watched_.insert(watched_.end(), others.watched_.begin(), others.watched_.end());
+}
+
+void Waits::forget() {
   watched_.clear();
-  due_ = kNever;
+  due_ = early_ = kNever;
+}
+
+bool Waits::is_ready(int descriptor) const {
+  return descriptor >= 0 && std::cmp_less(descriptor, ready_.size()) && ready_[descriptor];
+}
+
+bool Waits::has_met(const Waits& others) const {
+  return std::min(others.due_, others.early_) <= woke_at_ ||
+         std::ranges::any_of(others.watched_, [this](pollfd each) { return is_ready(each.fd); });
 }
 
 bool Waits::take(int descriptor) {
-  if (descriptor < 0 || std::cmp_greater_equal(descriptor, ready_.size()) || !ready_[descriptor])
-    return false;
+  if (!is_ready(descriptor)) return false;
   ready_[descriptor] = false;
   return true;
 }

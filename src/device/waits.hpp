@@ -13,20 +13,32 @@ namespace vplc::device {
 class Waits {
  public:
   void until(Instant time) { due_ = std::min(due_, time); }
+  /// The same, but it may be met from `early` on, if the thread is awake anyway.
+  void within(Instant early, Instant time) {
+    until(time);
+    early_ = std::min(early_, early);
+  }
   /// `events` are poll's. Several may add one descriptor.
   void add(int descriptor, short events) { watched_.push_back({descriptor, events, 0}); }
+  void add(const Waits& others);
+  void forget();
   [[nodiscard]] Instant due() const { return due_; }
 
   /// Sleeps until the first of them, and forgets them all. It may return early.
   void wait();
   /// Whether the descriptor was ready. Only the first to ask is told so.
   bool take(int descriptor);
+  /// Whether any of those has come, and has not been taken.
+  [[nodiscard]] bool has_met(const Waits& others) const;
   /// When it last looked at the descriptors.
   [[nodiscard]] Instant woke_at() const { return woke_at_; }
 
  private:
+  [[nodiscard]] bool is_ready(int descriptor) const;
+
   Instant woke_at_ = Instant::min();
   Instant due_ = kNever;
+  Instant early_ = kNever;
   std::vector<pollfd> watched_;
   /// By descriptor.
   std::vector<bool> ready_;

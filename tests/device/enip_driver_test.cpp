@@ -161,6 +161,19 @@ TEST_F(EnipDriver, DatesTheSecondOfTwoInputsByTheLastOutputs) {
   EXPECT_EQ(reading.began, sent);
 }
 
+TEST_F(EnipDriver, SendsEachScansOutputsAtOnceWhateverWentBefore) {
+  for (const Duration pause : {0ms, 1ms, 0ms, 9ms, 10ms, 11ms}) {
+    now += pause;
+    scan(Writing::outputs);
+    EXPECT_EQ(take_numbers().size(), 1U);
+    step();
+    EXPECT_EQ(take_numbers().size(), 0U);
+  }
+  now += kRpi * 9 / 8;
+  step();
+  EXPECT_EQ(take_numbers().size(), 1U);
+}
+
 TEST_F(EnipDriver, NeverRepeatsANumberHoweverQuicklyTakeoversFollow) {
   Random random(1);
   std::uint32_t last = 0;

@@ -39,8 +39,7 @@ TEST_F(Capacity, APlantThatFitsOnlyWithEveryHostUpDoesNotFit) {
 }
 
 TEST_F(Capacity, StockDevicesCountOnTheirPrimary) {
-  Plant plant =
-      generated({.hosts = 3, .controllers = "2ms=3", .couplers = 15, .io = IoKind::enip});
+  Plant plant = generated({.hosts = 3, .controllers = "2ms=3", .couplers = 15, .io = IoKind::enip});
   double usual = 0;
   double worst = 0;
   for (const HostForecast& host : forecast(plant)) {

@@ -17,7 +17,7 @@ constexpr Duration kFirstTimeout = 10s;
 constexpr int kReadingsToReturn = 3;
 /// One may be lost.
 constexpr int kSafePackets = 2;
-/// In any time it sends at most this many packets more than that time has whole RPIs.
+/// Under one scan's lease it sends at most this many packets more than that has whole RPIs.
 constexpr int kMostEarlyPackets = 3;
 constexpr int kInputsPerWatchdog = 3;
 constexpr const char* kQueued = "its inputs wait in a queue on their way";
@@ -57,11 +57,12 @@ void Driver::leave() {
 
 Instant Driver::next_packet_at() const {
   if ((!writes() && link_->has_run) || proof_.holds_packets()) return kNever;
+  if (follows_scans()) return link_->sent_in != orders_.number ? Instant::min() : link_->send_at;
   return is_hurried_ ? link_->send_at - terms_.rpi : link_->send_at;
 }
 
 void Driver::await(device::Waits& waits) const {
-  if (station_) station_->await(waits);
+  if (station_) station_->await(waits, !is_paced_, !is_paced_ || !link_);
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
   proof_.await(waits);
@@ -72,7 +73,9 @@ void Driver::await(device::Waits& waits) const {
 void Driver::step(device::Waits& waits, Instant now) {
   if (now >= lease_) lease_ = Instant::min();
   try {
-    if (station_) dropped_ += station_->step(waits, lease_, link_ && now >= link_->fails_at, now);
+    if (station_)
+      dropped_ +=
+          station_->step(waits, lease_, is_paced_ || (link_ && now >= link_->fails_at), now);
     if (now < lease_ && !has_left()) work(waits, now);
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
@@ -110,8 +113,10 @@ void Driver::begin(device::Waits& waits, Instant now) {
   const std::optional<std::string> obstacle = filters_.guard(adapter_.ip);
   if (obstacle && !obstacle->empty()) throw std::runtime_error(*obstacle);
   is_filtered_ = obstacle.has_value();
-  station_.emplace(stations_.towards(adapter_.ip, terms_.originator), adapter_.ip,
-                   static_cast<device::Row&>(*this), now);
+  Station* const known =
+      inherited_.own_ip != 0 ? stations_.last_towards(adapter_.ip, terms_.originator) : nullptr;
+  station_.emplace(known != nullptr ? *known : stations_.towards(adapter_.ip, terms_.originator),
+                   adapter_.ip, static_cast<device::Row&>(*this), now);
   dropped_ += station_->step(waits, lease_, false, now);
   if (inherited_.own_ip == 0) {
     station_->announce(now, now - kReopenAfter / 2);
@@ -258,6 +263,9 @@ void Driver::tell_of_service(Instant now) {
 void Driver::send(Instant now) {
   // This keeps to kMostEarlyPackets, on which a successor counts.
   link_->send_at = std::max(link_->send_at, now - terms_.rpi / 2) + terms_.rpi;
+  // The eighth lets the next scan's packet come before a repeat that is due with it.
+  if (std::exchange(link_->sent_in, orders_.number) != orders_.number && follows_scans())
+    link_->send_at = now + terms_.rpi * 9 / 8;
   is_hurried_ = false;
   const bool drives = orders_.writing == Writing::outputs;
   const Instant deadline = drives ? std::min({lease_, orders_.until, now + watchdog_}) : lease_;

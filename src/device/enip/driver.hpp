@@ -22,6 +22,7 @@ class Driver final : public device::Driver, device::Row {
 
   void lease(Instant until) override { lease_ = until; }
   void order(const device::Orders& orders) override;
+  bool pace() override { return is_paced_ = true; }
   void hurry() override { is_hurried_ = true; }
   void leave() override;
   void await(device::Waits& waits) const override;
@@ -62,6 +63,8 @@ class Driver final : public device::Driver, device::Row {
     /// The next packet's turn. New values may take it early.
     Instant send_at;
     Lag lag;
+    /// The Orders::number of its last packet.
+    std::uint64_t sent_in = 0;
     /// While there is cause.
     std::optional<Ping> ping{};
     bool knows_input_number = false;
@@ -82,6 +85,9 @@ class Driver final : public device::Driver, device::Row {
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
+  /// Each scan's first packet leaves at once, and the rest keep time with that one. So all adapters
+  /// of a controller are sent to together.
+  [[nodiscard]] bool follows_scans() const { return terms_.rpi < orders_.lease_length; }
   [[nodiscard]] Instant next_packet_at() const;
   /// It counts the intervals that the adapter has granted.
   [[nodiscard]] Duration granted_timeout() const;
@@ -124,6 +130,7 @@ class Driver final : public device::Driver, device::Row {
   /// hold.
   bool may_hold_ = false;
   Proof proof_{filters_, adapter_};
+  bool is_paced_ = false;
   bool is_hurried_ = false;
   bool is_leaving_ = false;
   /// Between readings, it has what was last sent.

@@ -26,7 +26,7 @@ bool is_knock(ByteView datagram) {
   return std::ranges::equal(datagram, kKnock);
 }
 
-void Door::answer(const os::Descriptor& socket, std::uint32_t host, Instant now) {
+void Door::answer(std::uint32_t host, Instant now) {
   if (send_to(socket, host, kAnswer) && std::exchange(answered_at_, now) < now - kLongestPause)
     answers_since_ = now;
 }
@@ -36,14 +36,17 @@ bool Door::has_answered_lately(Instant now) const {
          answered_at_ - answers_since_ >= kMostUnanswered * kKnockEvery;
 }
 
-void Knocker::knock(os::Descriptor socket, std::uint32_t ip, Instant now) {
+bool Knocker::take_answer() {
   std::array<std::uint8_t, kAnswer.size() + 1> room{};
-  const std::optional<device::Arrival> last = device::receive_from(socket_, room);
+  const std::optional<device::Arrival> last = device::receive_from(socket, room);
   const bool is_answer = last && std::ranges::equal(last->bytes, kAnswer);
   unanswered_ = is_answer ? 0 : std::min(unanswered_ + 1, kMostUnanswered);
+  return is_answer;
+}
+
+void Knocker::knock(std::uint32_t ip, Instant now) {
   knocked_at_ = now;
-  socket_ = std::move(socket);
-  send_to(socket_, ip, kKnock);
+  send_to(socket, ip, kKnock);
 }
 
 bool Knocker::gets_no_answer() const {

@@ -16,10 +16,12 @@ bool is_knock(ByteView datagram);
 /// The primary's side.
 class Door {
  public:
-  void answer(const os::Descriptor& socket, std::uint32_t host, Instant now);
+  void answer(std::uint32_t host, Instant now);
   /// Knocks have been answered for so long that a host which has had no answer is to blame. If none
   /// comes in, firewalls may let in adapters alone, and knocks show nothing.
   [[nodiscard]] bool has_answered_lately(Instant now) const;
+
+  os::Descriptor socket;
 
  private:
   Instant answers_since_ = kNever;
@@ -29,15 +31,17 @@ class Door {
 /// The other hosts' side.
 class Knocker {
  public:
-  /// `socket` hears any port of the moving address `ip`, or is closed if none could be made.
-  void knock(os::Descriptor socket, std::uint32_t ip, Instant now);
+  /// Whether the last knock has been answered. It is asked once for each.
+  bool take_answer();
+  void knock(std::uint32_t ip, Instant now);
   [[nodiscard]] bool is_due(Instant now) const { return now - kKnockEvery / 2 >= knocked_at_; }
-  [[nodiscard]] bool was_answered() const { return unanswered_ == 0; }
   /// For about a second.
   [[nodiscard]] bool gets_no_answer() const;
 
+  /// It hears any port of the moving address, or is closed if none could be made.
+  os::Descriptor socket;
+
  private:
-  os::Descriptor socket_;
   Instant knocked_at_ = Instant::min();
   /// Patience is counted in knocks, so that a stall of this host uses up none.
   int unanswered_ = 0;

@@ -17,6 +17,8 @@ os::Descriptor io_socket(std::uint32_t ip, std::uint16_t port = kIoPort) {
   os::Descriptor socket = udp_socket();
   device::set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   device::set_option(socket, IPPROTO_IP, IP_TOS, kScheduledTraffic);
+  // Packets that may not be split need no id, which takes a hash.
+  device::set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_PROBE});
   device::bind_to(socket, {ip, port});
   return socket;
 }
@@ -52,32 +54,35 @@ std::shared_ptr<device::Table> Station::make_table(os::Descriptor socket, Instan
 
 void Station::knock(Instant now) {
   if (!knocker_.is_due(now)) return;
-  os::Descriptor socket;
+  if (knocker_.take_answer()) return knocker_.knock(ip_, now);
   try {
-    // A new one each time, since this machine's own address may change.
+    // This machine's own address may have changed.
     const std::uint32_t own_ip = own_ip_towards(ip_);
     // This host may have missed the word that the address has moved.
-    if (moving_ && !knocker_.was_answered()) moving_->seek(own_ip, now + kKnockEvery);
-    socket = io_socket(own_ip);
-    os::checked(device::connect_to(socket, {ip_, 0}), "route");
+    if (moving_) moving_->seek(own_ip, now + kKnockEvery);
+    knocker_.socket = io_socket(own_ip);
+    os::checked(device::connect_to(knocker_.socket, {ip_, 0}), "route");
   } catch (const std::system_error&) {
-    socket = {};
+    knocker_.socket = {};
   }
-  knocker_.knock(std::move(socket), ip_, now);
+  knocker_.knock(ip_, now);
 }
 
 void Station::answer_knock(std::uint32_t host, Instant now) {
   if (now >= lease_) return;
   const auto odd =
       std::ranges::find_if(users_, [](const auto& user) { return user.second != kIoPort; });
+  const std::uint16_t wanted = odd == users_.end() ? kIoPort : odd->second;
+  if (std::exchange(door_port_, wanted) != wanted) door_.socket = {};
   // Another program may have that port here.
-  for (const std::uint16_t port : {odd == users_.end() ? kIoPort : odd->second, std::uint16_t{0}}) {
+  for (const std::uint16_t port : {wanted, std::uint16_t{0}}) {
     try {
-      return door_.answer(io_socket(ip_, port), host, now);
+      if (!door_.socket) door_.socket = io_socket(ip_, port);
     } catch (const std::system_error&) {
       continue;
     }
   }
+  door_.answer(host, now);
 }
 
 Station::User::User(Station& station, std::uint32_t adapter, device::Row& row, Instant now)
@@ -124,20 +129,22 @@ void Station::User::remind() const {
   if (station_.moving_) station_.moving_->ask_for(place_->first, station_.lease_);
 }
 
-void Station::User::await(device::Waits& waits) const {
-  const bool is_first = place_ == station_.users_.begin();
-  const bool is_shared = !station_.interface_.empty();
-  if (table_ && (is_first || !is_shared)) waits.add(table_->frames().descriptor(), POLLIN);
-  if (is_first && !is_shared) waits.add(station_.strays_->frames().descriptor(), POLLIN);
-  if (is_first && station_.moving_) waits.add(station_.moving_->descriptor(), POLLIN);
+void Station::User::await(device::Waits& waits, bool wakes_for_inputs, bool wakes_for_arp) const {
+  if (table_ && wakes_for_inputs) waits.add(table_->frames().descriptor(), POLLIN);
+  if (station_.moving_ && wakes_for_arp) waits.add(station_.moving_->descriptor(), POLLIN);
+  if (station_.interface_.empty() && place_ == station_.users_.begin())
+    waits.add(station_.strays_->frames().descriptor(), POLLIN);
 }
 
 std::uint64_t Station::User::step(device::Waits& waits, Instant lease, bool insists, Instant now) {
   station_.lease_ = std::max(station_.lease_, lease);
-  if (station_.moving_ && waits.take(station_.moving_->descriptor()))
+  const bool is_shared = !station_.interface_.empty();
+  if (is_shared && insists && std::exchange(station_.read_at_, now) == now) return 0;
+  if (station_.moving_ && (waits.take(station_.moving_->descriptor()) || insists))
     station_.moving_->answer(station_.lease_);
   std::uint64_t dropped = 0;
-  if (waits.take(station_.strays_->frames().descriptor())) dropped += station_.strays_->read(now);
+  if (!is_shared && waits.take(station_.strays_->frames().descriptor()))
+    dropped += station_.strays_->read(now);
   // Its row may close it meanwhile.
   if (const std::shared_ptr table = table_;
       table && (waits.take(table->frames().descriptor()) || insists))
@@ -151,6 +158,7 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
     return stations_.try_emplace({ip, 0}, ip, originator != 0 ? "lo" : "", std::nullopt)
         .first->second;
   }
+  found_.erase({adapter, originator});
   const std::optional<net::Route> route = net::route_to(adapter);
   if (!route) throw std::runtime_error("no network of this machine leads to it");
   const std::pair key(originator, route->interface_index);
@@ -162,7 +170,12 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
   }
   const auto [station, is_new] = stations_.try_emplace(key, originator, route->interface, route);
   if (is_new) filters_.also_renew([originator, way = *route] { net::let_in(originator, way); });
-  return station->second;
+  return *(found_[{adapter, originator}] = &station->second);
+}
+
+Station* Stations::last_towards(std::uint32_t adapter, std::uint32_t originator) const {
+  const auto found = found_.find({adapter, originator});
+  return found != found_.end() ? found->second : nullptr;
 }
 
 Station* Stations::moving_at(std::uint32_t originator) {

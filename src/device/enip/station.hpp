@@ -35,7 +35,8 @@ class Station {
     void announce(Instant now, Instant unless_since) const;
     /// The same for its adapter alone, which may ignore announcements.
     void remind() const;
-    void await(device::Waits& waits) const;
+    /// Inputs and ARP that do not wake it wait for its next step.
+    void await(device::Waits& waits, bool wakes_for_inputs, bool wakes_for_arp) const;
     /// Returns how many packets nothing took. Unless it `insists`, it reads only what woke it.
     [[nodiscard]] std::uint64_t step(device::Waits& waits, Instant lease, bool insists,
                                      Instant now);
@@ -74,6 +75,9 @@ class Station {
   Instant announced_at_ = Instant::min();
   Knocker knocker_;
   Door door_;
+  std::uint16_t door_port_ = 0;
+  /// When a user last insisted.
+  Instant read_at_ = Instant::min();
 };
 
 /// They last as long as their thread, since the end of one would stall it.
@@ -83,6 +87,8 @@ class Stations {
 
   /// `originator` is 0 for this machine's own address. Throws std::runtime_error.
   Station& towards(std::uint32_t adapter, std::uint32_t originator);
+  /// What that last gave, or null. It spares a takeover a look at each route.
+  [[nodiscard]] Station* last_towards(std::uint32_t adapter, std::uint32_t originator) const;
   /// Null unless that address moves, and `towards` has made its station.
   Station* moving_at(std::uint32_t originator);
 
@@ -92,6 +98,8 @@ class Stations {
   device::Filters& filters_;
   /// By address, and by the interface on which it moves.
   std::map<std::pair<std::uint32_t, int>, Station> stations_;
+  /// By adapter and originator, for addresses that move.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Station*> found_;
 };
 
 }  // namespace vplc::enip

@@ -11,6 +11,8 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
+/// Each takes tens of microseconds, for which the thread's other controllers wait.
+constexpr int kTestsPerStep = 2;
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -21,8 +23,11 @@ bool is_trouble(const std::string& state) {
 
 void DeviceTask::await(device::Waits& waits) const {
   steward_.await(waits);
+  if (const Instant next = orders.value().next_due(); stepped_at_ < next) waits.until(next);
   knocks_.await(waits);
+  if (untested_ != 0) waits.until(stepped_at_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
+  if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
     server.ways.await(waits);
     server.lookout.await(waits);
@@ -31,15 +36,13 @@ void DeviceTask::await(device::Waits& waits) const {
 
 bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant now) {
   drivers_ = &drivers;
+  stepped_at_ = now;
   if (is_closed) {
     steward_.take({}, now);
     return false;
   }
   const bool has_news = orders.refresh();
-  if (has_news) pin_addresses();
-  for (auto& [addresses, server] : servers_) {
-    if (server.ways.take_move()) reconnect(server, true, now);
-  }
+  follow_addresses(has_news, now);
   if (has_news) steward_.take(orders.value(), now);
   if (io_ != orders.value().io) follow_names();
   look_out(waits, now);
@@ -58,11 +61,17 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   return true;
 }
 
-void DeviceTask::pin_addresses() {
-  for (auto& [addresses, server] : servers_) server.ways.unpin();
-  for (const std::size_t device : Bits(orders.value().served)) {
+void DeviceTask::follow_addresses(bool has_news, Instant now) {
+  if (has_news && has_names_) {
+    for (auto& [addresses, server] : servers_) server.ways.unpin();
+  }
+  for (const std::size_t device : Bits(has_news ? orders.value().served : 0)) {
     const replica::DeviceOrder& order = orders.value().devices[device];
     if (order.ip != 0) ways_to(device).pin(order.way, order.ip);
+  }
+  if (!has_names_) return;
+  for (auto& [addresses, server] : servers_) {
+    if (server.ways.take_move()) reconnect(server, true, now);
   }
 }
 
@@ -86,8 +95,10 @@ void DeviceTask::judge_silences(Instant looked_at) {
       // A successor's outputs would overtake that request.
       since = looked_at;
     }
-    silence_judged_at_ =
-        std::min(silence_judged_at_, std::exchange(since, kNever) + orders.value().least_silence());
+    // Inputs that are not even due yet are worth no wake-up.
+    if (!steward_.paces(device) || since <= looked_at)
+      silence_judged_at_ = std::min(silence_judged_at_, since + orders.value().least_silence());
+    since = kNever;
   }
 }
 
@@ -95,8 +106,10 @@ Ways& DeviceTask::ways_to(std::size_t device) {
   if (ways_[device] != nullptr) return *ways_[device];
   const std::vector<NamedAddress> addresses = device::addresses_of(*orders.value().io, device);
   std::string name;
-  for (const NamedAddress& address : addresses)
+  for (const NamedAddress& address : addresses) {
     name += address.machine + ' ' + format_address(address) + ' ';
+    has_names_ = has_names_ || !address.machine.empty();
+  }
   const Duration patience =
       std::min(orders.value().period / 4, replica::PortOrders::kMostLeastTest);
   if (!servers_.contains(name))
@@ -117,8 +130,9 @@ std::unique_ptr<device::Driver> DeviceTask::make_driver(const IoMap& io, std::si
 }
 
 void DeviceTask::publish(std::size_t device, const replica::DeviceReport& report) {
+  if (!has_names_ || ways_to(device).name_in_use().get().machine.empty())
+    return reports[device].store(report);
   plant::AwaitedAddress& name = ways_to(device).name_in_use();
-  if (name.get().machine.empty()) return reports[device].store(report);
   replica::DeviceReport checked = report;
   checked.way = ways_to(device).number_in_use();
   checked.ip = name.get().ip;
@@ -189,38 +203,53 @@ void DeviceTask::look_out(device::Waits& waits, Instant now) {
 void DeviceTask::begin_test(Instant now) {
   const CouplerSet served = orders.value().served;
   tested_ = 0;
-  for (const std::size_t device : Bits(orders.value().tested)) {
-    if (prepare(device, now)) {
-      tested_ |= only(device);
-    } else {
-      ways_to(device).fail(now);
-    }
-  }
+  untested_ = orders.value().tested;
   failed_ways_.clear_if([](std::size_t) { return true; });
-  for (const std::size_t device : Bits(orders.value().tested | served))
-    note_failed_way(device, now);
-  Duration least = orders.value().least_test();
+  for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);
   for (auto& [addresses, server] : servers_) {
     server.ways.end_test();
-    if ((server.devices & tested_) != 0) least = std::max(least, server.ways.patience());
-    if ((server.devices & (tested_ | served)) != 0)
-      server.ways.begin_test(drivers_->filters(), now, (server.devices & tested_) == 0);
+    if ((server.devices & served) != 0 && (server.devices & untested_) == 0)
+      server.ways.begin_test(drivers_->filters(), now, true);
   }
   report_.test = orders.value().test;
   report_.reached = 0;
   report_.has_waited = false;
+  is_testing_ = true;
   tested_at_ = now;
-  test_judged_at_ = os::now() + least;
+  least_test_ = orders.value().least_test();
+  widen_test(now);
+}
+
+void DeviceTask::widen_test(Instant now) {
+  for (int count = 0; count < kTestsPerStep && untested_ != 0; ++count) {
+    const std::size_t device = *Bits(untested_);
+    untested_ &= ~only(device);
+    Ways& ways = ways_to(device);
+    if (!prepare(device, now)) {
+      ways.fail(now);
+      continue;
+    }
+    bool is_begun = false;
+    for (const std::size_t other : Bits(tested_)) is_begun = is_begun || ways_[other] == &ways;
+    if (!is_begun) ways.begin_test(drivers_->filters(), now);
+    tested_ |= only(device);
+    least_test_ = std::max(least_test_, ways.patience());
+  }
+  test_judged_at_ = untested_ != 0 ? kNever : os::now() + least_test_;
 }
 
 void DeviceTask::follow_test(device::Waits& waits, Instant now) {
+  if (!is_testing_) return;
+  if (untested_ != 0) widen_test(now);
   // A thread that is behind has yet to look at its sockets.
   if (waits.woke_at() >= test_judged_at_) {
     test_judged_at_ = kNever;
     report_.has_waited = true;
   }
+  is_testing_ = (tested_ | untested_) != 0 || test_judged_at_ != kNever;
   for (auto& [addresses, server] : servers_) {
     const bool is_reached = server.ways.follow_test(waits, now);
+    is_testing_ = is_testing_ || server.ways.is_testing();
     const CouplerSet tested = server.devices & tested_;
     if (tested == 0) continue;
     if (is_reached) report_.reached |= tested;

@@ -19,6 +19,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   DeviceTask(std::string controller, bool loopback)
       : controller_(std::move(controller)), loopback_(loopback) {}
 
+  bool take_turn() override { return is_rung && is_rung.exchange(false); }
   void await(device::Waits& waits) const override;
   bool step(device::Drivers& drivers, device::Waits& waits, Instant now) override;
 
@@ -26,6 +27,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   os::Newest<replica::PortOrders> orders;
   std::array<os::Newest<replica::DeviceReport>, kMaxDirectDevices> reports;
   os::Newest<replica::PathReport> paths;
+  std::atomic<bool> is_rung = false;
   std::atomic<bool> is_closed = false;
 
  private:
@@ -48,7 +50,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   void judge_silences(Instant looked_at);
   /// A deploy may have renamed the devices of the alarms.
   void follow_names();
-  void pin_addresses();
+  void follow_addresses(bool has_news, Instant now);
   Ways& ways_to(std::size_t device);
   /// Whether this host has what it takes to drive the device.
   bool prepare(std::size_t device, Instant now);
@@ -56,6 +58,8 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   [[nodiscard]] bool would_get_no_inputs(std::size_t device) const;
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
+  /// Begins it for the next few devices.
+  void widen_test(Instant now);
   void note_failed_way(std::size_t device, Instant now);
   void follow_test(device::Waits& waits, Instant now);
   void reconnect(Server& server, bool has_moved, Instant now);
@@ -63,11 +67,15 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   std::string controller_;
   bool loopback_;
   os::Sleep sleep_;
+  Instant stepped_at_;
   device::Drivers* drivers_ = nullptr;
   replica::Steward steward_{*this};
   std::shared_ptr<const IoMap> io_;
   replica::PathReport report_;
   std::map<std::string, Server> servers_;
+  /// Without these two, a step need not visit the servers.
+  bool has_names_ = false;
+  bool is_testing_ = false;
   /// These three are by device.
   std::array<plant::NameCheck, kMaxDirectDevices> name_checks_;
   std::array<Ways*, kMaxDirectDevices> ways_{};
@@ -79,6 +87,9 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   CouplerSet tested_ = 0;
   Instant tested_at_;
   Instant test_judged_at_ = kNever;
+  Duration least_test_{};
+  /// Those whose test has yet to begin.
+  CouplerSet untested_ = 0;
   Instant silence_judged_at_ = kNever;
 };
 

@@ -49,14 +49,19 @@ class DeviceThreads::Port final : public replica::DevicePort {
     if (thread_ == nullptr) return;
     thread_->load -= share_;
     task_->is_closed = true;
-    thread_->loop.ring();
+    ring();
   }
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
 
   void order(const replica::PortOrders& orders) override {
     task_->orders.store(orders);
-    thread_ != nullptr ? thread_->loop.ring() : seek_thread();
+    const Routine last = std::exchange(routine_, {orders.term, orders.cycle + 1, orders.served,
+                                                  orders.test, orders.next_due(), orders.lease});
+    if (thread_ == nullptr) return seek_thread();
+    const bool is_routine = last.term == orders.term && last.cycle == orders.cycle &&
+                            last.served == orders.served && last.test == orders.test;
+    if (!is_routine || orders.due < last.due || os::now() >= std::min(last.due, last.lease)) ring();
   }
   const replica::DeviceReport& report(std::size_t device) override {
     task_->reports[device].refresh();
@@ -68,6 +73,20 @@ class DeviceThreads::Port final : public replica::DevicePort {
   }
 
  private:
+  /// The orders that the task will find by itself, if they come before its lease ends and are due.
+  struct Routine {
+    std::uint32_t term = 0;
+    std::uint64_t cycle = 0;
+    CouplerSet served = 0;
+    std::uint32_t test = 0;
+    Instant due = Instant::min();
+    Instant lease;
+  };
+
+  void ring() {
+    task_->is_rung = true;
+    thread_->loop.ring();
+  }
   void seek_thread() try {
     if (os::now() < seek_at_) return;
     thread_ = &threads_.thread_for(share_);
@@ -86,6 +105,7 @@ class DeviceThreads::Port final : public replica::DevicePort {
   std::shared_ptr<DeviceTask> task_;
   double share_;
   Thread* thread_ = nullptr;
+  Routine routine_;
   Instant seek_at_ = Instant::min();
   std::optional<DeviceTroubles> trouble_;
 };

@@ -57,6 +57,11 @@ void Ways::end_test() {
   }
 }
 
+bool Ways::is_testing() const {
+  return (!is_decided() && decided_at_ != kNever) ||
+         std::ranges::any_of(ways_, [](const Way& way) { return way.test.has_value(); });
+}
+
 void Ways::await(device::Waits& waits) const {
   if (!is_decided()) waits.until(decided_at_);
   for (const Way& way : ways_) {

@@ -30,6 +30,8 @@ class Ways {
   /// Connects to each, or only to the `spare`, and sends nothing.
   void begin_test(device::Filters& filters, Instant now, bool spare = false);
   void end_test();
+  /// Otherwise `await` and `follow_test` have nothing to do.
+  [[nodiscard]] bool is_testing() const;
   void await(device::Waits& waits) const;
   /// Whether any has taken its connection so far.
   bool follow_test(device::Waits& waits, Instant now);

@@ -198,7 +198,8 @@ std::vector<HostForecast> forecast(const Plant& plant) {
     for (const auto& [host, load] : after.hosts) {
       const Usage usage = load.usage(plant.hosts[host]);
       Usage& worst = hosts[host].worst;
-      worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link), std::max(worst.devices, usage.devices)};
+      worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link),
+               std::max(worst.devices, usage.devices)};
     }
   }
   return hosts;

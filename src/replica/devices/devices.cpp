@@ -39,6 +39,8 @@ void Devices::reserve() {
   const IoMap& io = context_.spec.io;
   if (orders_.io && orders_.io->couplers == io.couplers) return;
   orders_.io = std::make_shared<IoMap>(io);
+  orders_.has_only_adapters =
+      std::ranges::all_of(io.devices, [](const DeviceMap& each) { return each.enip.has_value(); });
   for (const CouplerMap& map : std::span(io.couplers).subspan(seen_.size())) {
     seen_.push_back({&kNoReport});
     orders_.devices.push_back({{.outputs = Bytes(map.outputs.size),
@@ -455,9 +457,17 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   orders_.served &= ~deferred_;
   // Safe values wait for nothing, and neither do a successor's first outputs.
   const bool is_first = std::exchange(orders_.cycle, scan.cycle) == 0;
-  const Instant usual = next_scan - timing.period + std::min(timing.lead, timing.period / 2);
+  // A death just before the outputs costs the rest of this period, the next, and the time to notice
+  // it. An adapter needs no time to answer, so its outputs leave later.
+  const Duration lead = std::min(timing.lead, timing.period / 2);
+  const Instant usual =
+      next_scan - timing.period + (orders_.has_only_adapters ? lead * 13 / 10 : lead);
   orders_.due = std::max({now, lease_.writes_from(), is_first || ledger.halted() ? now : usual});
+  // In a handover that is on time, earlier outputs would only lengthen the next gap.
+  const bool is_overdue = paths.cut_off() != 0 || now > next_scan - timing.period * 3 / 4;
+  orders_.fenced_due = is_first && is_overdue ? now : orders_.due;
   orders_.lease = lease_.until();
+  orders_.next_scan = next_scan;
   orders_.is_last = false;
   ordered_[scan.cycle % ordered_.size()] = scan;
   port_->order(orders_);

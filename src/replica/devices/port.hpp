@@ -24,6 +24,7 @@ struct PortOrders {
   static constexpr Duration kMostLeastTest = std::chrono::milliseconds(150);
 
   std::shared_ptr<const IoMap> io;
+  bool has_only_adapters = false;
   Duration period{};
   /// No connection, order or count outlasts a term, since another copy may write between two.
   std::uint32_t term = 0;
@@ -58,6 +59,10 @@ struct PortOrders {
   CouplerSet watched = 0;
   Instant watched_from = Instant::min();
 
+  /// Having taken these orders, a port may look for the next at that time without being told.
+  [[nodiscard]] Instant next_due() const {
+    return has_only_adapters && served != 0 ? due + period : Instant::min();
+  }
   /// Before this has passed, a connection that is not made yet means nothing.
   [[nodiscard]] Duration least_test() const {
     return std::min<Duration>(period / 20, kMostLeastTest);

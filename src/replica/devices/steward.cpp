@@ -20,7 +20,7 @@ void Steward::take(const PortOrders& orders, Instant now) {
   } else {
     for (Charge& charge : charges_) dismiss(charge);
     charges_.clear();
-    passed_on_ = 0;
+    passed_on_ = passed_to_fenced_ = 0;
   }
   orders_ = orders;
   if (orders.lease <= void_until_) orders_.lease = std::min(orders.lease, now);
@@ -37,15 +37,33 @@ void Steward::renew(Charge& charge, Instant now) {
   if (!charge.driver) {
     charge.driver = outside_.make_driver(*orders_.io, charge.number, charge,
                                          orders_.devices[charge.number].inherited);
+    // Inputs that wait unread at a handover are lost, with their pulses.
+    const bool has_latches = !orders_.io->couplers[charge.number].latched_bits.empty();
+    charge.is_paced = charge.driver && !has_latches && charge.driver->pace();
     if (charge.driver) charge.write_nothing();
   }
   if (charge.driver) charge.driver->lease(orders_.lease);
 }
 
 void Steward::pass_on_orders(Instant now) {
-  if (now < orders_.due || passed_on_ == orders_.cycle) return;
+  if (passed_on_ == orders_.cycle) return;
+  if (now < orders_.due) {
+    if (now < orders_.fenced_due ||
+        std::exchange(passed_to_fenced_, orders_.cycle) == orders_.cycle)
+      return;
+    for (Charge& charge : charges_) {
+      if (is_fenced(charge)) instruct(charge);
+    }
+    return;
+  }
   passed_on_ = orders_.cycle;
   for (Charge& charge : charges_) instruct(charge);
+}
+
+bool Steward::is_fenced(const Charge& charge) const {
+  const DeviceMap* const device = orders_.io->device_of(charge.number);
+  return device != nullptr && device->enip && device->enip->originator != 0 &&
+         orders_.devices[charge.number].inherited != device::Memory{};
 }
 
 void Steward::instruct(Charge& charge) const {
@@ -63,6 +81,14 @@ void Steward::reconnect(std::size_t device, bool was_dark, Instant now) {
   dismiss(charges_[device]);
   // A packet that waits for ARP outlives its connection, but not its lease.
   charges_[device].reconnects_at = std::max(now, orders_.lease) + Lease::margin(orders_.period);
+}
+
+Duration Steward::time_to_read() const {
+  // Time to wake, and for the thread's other controllers.
+  constexpr Duration kLeast = std::chrono::microseconds(300);
+  constexpr Duration kMost = std::chrono::milliseconds(2);
+  const Duration period = orders_.period;
+  return std::min(std::clamp(period / 10, kLeast, kMost), period / 5);
 }
 
 Instant Steward::idle_at(const Charge& charge) const {
@@ -87,12 +113,16 @@ void Steward::step(device::Waits& waits, Instant now) {
 
 void Steward::await(device::Waits& waits) const {
   if (passed_on_ != orders_.cycle) waits.until(orders_.due);
+  bool is_paced = false;
   for (const Charge& charge : charges_) {
     waits.until(charge.reconnects_at);
     if (!charge.driver) continue;
     waits.until(idle_at(charge));
+    is_paced = is_paced || charge.is_paced;
     charge.driver->await(waits);
   }
+  const Instant read_by = orders_.next_scan - time_to_read();
+  if (is_paced && now_ < read_by - time_to_read()) waits.within(read_by - time_to_read(), read_by);
 }
 
 void Steward::let_go(Charge& charge) const {

@@ -34,6 +34,10 @@ class Steward {
   /// Gives the device a new driver, once the old one's last request must have arrived. That is a
   /// failure if it `was_dark`, since it may have rebooted.
   void reconnect(std::size_t device, bool was_dark, Instant now);
+  /// Whether the device's inputs are read only at its steps.
+  [[nodiscard]] bool paces(std::size_t device) const {
+    return device < charges_.size() && charges_[device].is_paced;
+  }
   /// All but the test.
   void describe(PathReport& report) const;
 
@@ -56,6 +60,8 @@ class Steward {
     bool is_held = false;
     /// Its driver only ends its connection.
     bool is_leaving = false;
+    /// As device::Driver::pace.
+    bool is_paced = false;
     /// It has no driver until then.
     Instant reconnects_at = kNever;
     /// A bit for each latched input, as last read.
@@ -64,6 +70,10 @@ class Steward {
 
   void void_leases_of_a_sleep(Instant now);
   void pass_on_orders(Instant now);
+  /// Paced drivers are read between two of these and one before each scan.
+  [[nodiscard]] Duration time_to_read() const;
+  /// The device drops any other host's packet once it has had one of this host's: see spec/fence.
+  [[nodiscard]] bool is_fenced(const Charge& charge) const;
   void renew(Charge& charge, Instant now);
   void instruct(Charge& charge) const;
   void let_go(Charge& charge) const;
@@ -75,8 +85,9 @@ class Steward {
   PortOrders orders_;
   /// When the present step began.
   Instant now_;
-  /// The cycle whose orders the drivers have.
+  /// The cycle whose orders all drivers have, and the same for those that are fenced.
   std::uint64_t passed_on_ = 0;
+  std::uint64_t passed_to_fenced_ = 0;
   /// A lease that ends by then may be from before a sleep.
   Instant void_until_ = Instant::min();
   std::deque<Charge> charges_;
