@@ -14,12 +14,13 @@ inline double messages_per_second(const DeviceMap& device, Duration period) {
          to_ms(device.poll > Duration() ? std::min(period, device.poll) : period);
 }
 
+inline constexpr double kSecondsPerAdapterPacket = 15e-6;
+inline constexpr double kSecondsPerStockRequest = 17e-6;
+
 /// In cores.
 inline double cpu_of_device(const DeviceMap& device, Duration period) {
-  constexpr double kSecondsPerPacket = 15e-6;
-  constexpr double kSecondsPerRequest = 17e-6;
   return messages_per_second(device, period) *
-         (device.enip ? kSecondsPerPacket : kSecondsPerRequest);
+         (device.enip ? kSecondsPerAdapterPacket : kSecondsPerStockRequest);
 }
 
 /// A takeover doubles a thread's load, and all of its devices wait for each other then.

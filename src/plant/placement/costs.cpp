@@ -34,9 +34,7 @@ constexpr double kSecondsToWake = 100e-6;
 constexpr double kFieldSecondsPerFrame = 8.5e-6;
 constexpr double kFieldSecondsPerCoupler = 0.35e-6;
 constexpr double kCheckerSecondsPerScan = 10e-6;
-/// journal/device-simulator.md has the measurements of these three.
-constexpr double kSecondsPerAdapterExchange = 36e-6;
-constexpr double kSecondsPerModbusRequest = 17e-6;
+/// journal/device-simulator.md has the measurements.
 constexpr double kCheckerSecondsPerExchange = 1e-6;
 /// journal/two-networks.md has the measurements.
 constexpr double kFactorOfTwoNetworks = 1.4;
@@ -124,18 +122,9 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
 std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controller) {
   std::vector<double> loads(copies_of(controller, controller.seats.size()));
   for (std::size_t rank = 0; rank < loads.size(); ++rank) {
-    const Work work = work_of(plant, controller, rank, loads.size());
-    loads[rank] = work.cpu + work.devices;
+    loads[rank] = work_of(plant, controller, rank, loads.size()).cpu;
   }
   return loads;
-}
-
-double cpu_of_devices(const Controller& controller) {
-  double cpu = 0;
-  for (const DeviceMap& device : controller.io.devices) {
-    if (controller.io.is_direct()) cpu += cpu_of_device(device, controller.period);
-  }
-  return cpu;
 }
 
 Work work_between_hosts(const Flow& flow) {
@@ -172,17 +161,14 @@ double cpu_of_exchanges(const Controller& controller, double of_adapter, double 
   double cores = 0;
   for (const DeviceMap& device : controller.io.devices) {
     if (!has_bit(controller.io.in_use(), device.coupler)) continue;
-    const auto requests = static_cast<double>(device.reads.size() + device.writes.size() +
-                                              (device.watchdog_register ? 1 : 0));
-    cores += device.enip ? of_adapter * 1000 / to_ms(device.poll)
-                         : requests * of_modbus_request * 1000 /
-                               to_ms(std::min(device.poll, controller.period));
+    cores += messages_per_second(device, controller.period) *
+             (device.enip ? of_adapter : of_modbus_request);
   }
   return cores;
 }
 
 double cpu_of_devices(const Controller& controller) {
-  return cpu_of_exchanges(controller, kSecondsPerAdapterExchange, kSecondsPerModbusRequest);
+  return cpu_of_exchanges(controller, kSecondsPerAdapterPacket, kSecondsPerStockRequest);
 }
 
 double cpu_of_checking(const Controller& controller) {

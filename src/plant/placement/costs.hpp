@@ -28,11 +28,9 @@ std::size_t copies_of(const Controller& controller, std::size_t hosts);
 /// For one of `copies`. `rank` is 0 for the primary, and then counts the standbys.
 Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
              std::size_t copies);
-/// The same for its usual copies, by seat, in cores and with their devices.
+/// The same for its usual copies, by seat, in cores.
 std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controller);
-/// The cores that its primary needs for the stock devices, all on one thread.
-double cpu_of_devices(const Controller& controller);
-/// What its copies take besides, on lanes that sleep and have little else to do.
+/// What they take besides, on lanes that sleep and have little else to do.
 double cpu_of_waking(const Controller& controller);
 /// What a flow adds to a primary's work, if the other primary is on another host.
 Work work_between_hosts(const Flow& flow);
@@ -44,7 +42,7 @@ double cpu_of_segment(const Controller& controller, const SegmentMap& segment);
 
 /// The cores for the stock devices that it drives itself, at these costs in seconds.
 double cpu_of_exchanges(const Controller& controller, double of_adapter, double of_modbus_request);
-/// What its primary's device threads take. `work_of` leaves that out.
+/// What its primary's device thread takes.
 double cpu_of_devices(const Controller& controller);
 
 /// The cores that it takes to check the controller's scans.
