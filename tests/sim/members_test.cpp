@@ -75,6 +75,7 @@ Shape shape_for(std::uint64_t seed) {
           .standbys = seed % 2 == 0 ? 1U : 2U,
           .period = 10ms,
           .clients = 1,
+          .stop_on_standby_loss = seed % 6 == 5,
           .coordinator = seed % 3 == 0,
           .coordinators_standbys = seed % 2 == 0 ? 1U : 2U};
 }
@@ -124,6 +125,22 @@ TEST(Members, OutliveAnyOneFaultAtAnyStep) {
     EXPECT_TRUE(site.becomes_healthy());
     site.drain_clients();
     site.count_pulses();
+  }
+}
+
+TEST(Members, KeepBothStandbysWhileTheyMove) {
+  for (std::uint64_t seed = 1; seed <= seeds(30); ++seed) {
+    Site site(kQuiet, {0, 1, 2, 3, 4}, seed);
+    site.reseater.set_out_for(site.draw_hosts(3, 4));
+    // One standby goes a few round trips before the next is paired.
+    int periods_with_one = 0;
+    const auto has_arrived = [&] {
+      const bool has_two = site.world.status(0).second_standby != wire::kNoSeat;
+      periods_with_one = has_two ? 0 : periods_with_one + 1;
+      return periods_with_one > 2 || (site.world.primary(0) && site.reseater.has_arrived());
+    };
+    ASSERT_TRUE(site.world.run_until(has_arrived, 20s));
+    EXPECT_LE(periods_with_one, 2) << "seed " << seed;
   }
 }
 
@@ -220,6 +237,23 @@ TEST(Members, DeadOnesAreReplacedOrDroppedDownToThree) {
       ASSERT_TRUE(site.world.run_until([&] { return site.world.all_complete(); }, 20s));
     }
     site.drain_clients();
+  }
+}
+
+TEST(Members, AnyNumberLeadsToAnyOther) {
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Shape shape = shape_for(seed);
+    shape.stop_on_standby_loss = false;
+    shape.clients = 0;
+    Site site(shape, {0, 1, 2}, seed);
+    site.demand_deadlines();
+    for (std::uint32_t move = 0; move < 6; ++move) {
+      ASSERT_TRUE(site.reseater.move_to(site.draw_hosts(1, move % 2 == 0 ? 2 : kMaxSeats)));
+      site.run_periods(10);
+      site.write(move);
+    }
+    EXPECT_EQ(site.world.auditor().count(Milestone::took_over), 0);
   }
 }
 

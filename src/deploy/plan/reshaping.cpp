@@ -434,6 +434,8 @@ class Planner {
       plan_.text +=
           "  That ends its run: it keeps its retained values, but no others, and no forces\n";
     }
+    if (has(plan_.relocated, controller.name))
+      plan_.text += "  After `vplc upgrade --commit` it could move while it runs\n";
     if (only_couplers)
       plan_.text += fmt::format("  It has to stop, because {}\n", rewiring.obstacle);
     keep_places(old.io, controller);

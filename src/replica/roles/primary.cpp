@@ -757,8 +757,9 @@ Turn Primary::poll(Instant drained) {
   repeat_frames(drained);
   press_for_lease(drained);
   if (drained >= succession_.review_at()) review(drained, false);
-  recruiter_.poll(drained);
+  // First, so that a newcomer knows that it is a member when it is asked to take a copy.
   if (drained >= usher_.deadline()) usher_.poll(drained);
+  recruiter_.poll(drained);
   group_.poll(drained);
   return proceed(drained);
 }

@@ -308,6 +308,12 @@ void Recruiter::survey(Instant now) {
 }
 
 void Recruiter::poll(Instant drained) {
+  // A standby that is to leave must not go before a newcomer has been asked to take its place.
+  const Members& members = copy_.context.members;
+  if (std::exchange(open_seats_, members.open()) != members.open() && members.change_live()) {
+    searching_since_ = kNever;
+    survey_at_ = ask_at_ = Instant::min();
+  }
   if (drained >= survey_at_) survey(drained);
   if (drained >= reconsider_at_) {
     reconsider_at_ = kNever;

@@ -58,6 +58,7 @@ class Recruiter {
   Instant began_;
   /// Since when it has been asking the seats, or kNever while it is content.
   Instant searching_since_ = kNever;
+  std::uint8_t open_seats_ = copy_.context.members.open();
   Instant survey_at_;
   /// Before this time it asks the seats only if it cannot wait.
   Instant ask_at_ = Instant::min();
