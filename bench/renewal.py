@@ -39,11 +39,13 @@ class Site:
         self.folder, self.rings, self.program = folder, rings, options.vplc
         self.plant = folder / "plant.toml"
         generate = ["--hosts", str(2 * options.hosts), "--controllers", options.controllers]
-        generate += ["--couplers", "4", "--seed", str(options.seed)]
+        generate += ["--couplers", "4", "--io", options.io, "--seed", str(options.seed)]
+        generate += ["--interlocks"] if options.interlocks else []
         subprocess.run(
             [self.program, "generate", folder, *generate], check=True, capture_output=True
         )
-        self.whole = self.plant.read_text(encoding="utf-8")
+        # Stock devices come pinned to three hosts.
+        self.whole = re.sub(r"(?m)^hosts = .*\n", "", self.plant.read_text(encoding="utf-8"))
         self.unused = HOST_TABLE.findall(self.whole)
         self.fields = re.findall(r'\[\[field\]\]\nname = "(\w+)"', self.whole)
         self.hosts: list[str] = []
@@ -116,6 +118,8 @@ class Site:
         self.start("recorder", "record", self.rings, str(self.folder / "record"))
         for field in self.fields:
             self.start(field, "field", field, "--record", self.rings)
+        if not self.fields:
+            self.start("devices", "devices", "--record", self.rings)
         for host in self.hosts:
             self.insist("format", host)
             self.start_host(host)
@@ -241,6 +245,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=12, help="how many it grows to")
     parser.add_argument("--controllers", default="40ms=6,100ms=6", help="as for vplc generate")
+    parser.add_argument("--io", default="couplers", help="as for vplc generate")
+    parser.add_argument("--interlocks", action="store_true", help="as for vplc generate")
     parser.add_argument("--kill-every", type=float, default=2, help="seconds between, on average")
     parser.add_argument("--seed", type=int, default=random.randrange(1, 1000))
     parser.add_argument("--vplc", default=str(BUILD / "vplc"))

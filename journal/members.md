@@ -50,10 +50,24 @@ Stock devices get four seats and not six. A lease needs half of the seats in eve
 
 ## What the model found
 
-`spec/members` holds in 137,000 states for three seats of four hosts, and in 160,000 for one to three seats. It breaks with each of three rules taken out.
+`spec/members` holds in 137,000 states for three seats of four hosts, in 160,000 for one to three seats, and in 4.9 million for four of five. It breaks with each of three rules taken out.
 
 Two rules that were thought to be needed broke nothing. When one host changes, a majority of the new set always includes half of the old. And within one run, a start would need only the new set's majority.
 Both stay. The model has one run, and a step that an earlier run left unfinished on one disk can meet a primary that counts by the old set.
+
+## Evidence
+
+In the simulator, 1,500 seeds each had one crash, freeze or cut at a random step of a move, and 1,500 more a death under stock devices. None missed a deadline or lost a write. Moves with no fault had no claim and no flagged output.
+
+`bench/renewal.py` ran once for each row, on three CPUs of a busy machine, before the last fix below. No run had a trip, a miss, a wrong output or a lost write.
+
+| Load | Hosts | Kills | Scans checked | Longest gap, in periods |
+|---|---|---|---|---|
+| 12 controllers with couplers, at 40 and 100 ms | 3, 12, each replaced, 3 | 25 | 17,440 | 1.75 |
+| 6 with Modbus devices, at 100 ms | 3, 6, each replaced, 3 | 9 | All | 1.97 |
+| 44 with links, at 100 ms | 3, 8, each replaced, 3 | Not noted | 34,685 | 1.30 |
+
+It changes no period, and nothing was tried below 10 ms or at full size.
 
 ## What is argued and not checked
 
@@ -64,6 +78,8 @@ Both stay. The model has one run, and a step that an earlier run left unfinished
 
 - The founding was first sent as a number. The codec refuses numbers that large, so about half of all plants could not read a membership, by the names of their hosts. It is a digest now.
 - The floor was thought to replace `reseated_in`. But with one host of two replaced, the last member's disk alone has the floor. Five existing tests put that disk back, and it resumed unforced. So the revision's mark stays.
+- A closed standby was dismissed before the newcomer had been asked for a copy, since the search for a better seat had long been under way. That left one standby for up to 100 ms in 18 moves of 100. With `on_standby_loss = "stop"`, one cut in 1,000 seeds then tripped the couplers. The search now begins anew when the open seats change.
+- One simulated clean stop in 375 during a move did not end cleanly, for a controller with no couplers. A learner's host had exited, was paired afterwards, and the witnesses that could vote it out had exited too. A real host departs first, which the simulator's stop leaves out. This was not changed, nor tried on real processes.
 - A revision has two stored forms, and the first attempt added the founding to only one.
 
 ## What stays
