@@ -44,6 +44,21 @@ Seats a and b are the same in both. Any two sets that may start must share two s
 
 With no such coupler it waits for the third host, for a plain resume, or for nothing if it may restart. Four seats need none of this.
 
+## A restart beside a dead host
+
+With no answering coupler, a host that restarted beside a dead one served no call: it might have resumed with that one meanwhile, and forgotten it. Its partner sees the same in both cases, so no rule is free.
+
+| Option | Result |
+|---|---|
+| Trust every log that is not empty | Not built. A host that is cut off, a resume by the others, and a backup put back would be enough to lose writes |
+| The pair promises not to resume with the third | Not built. After a power cut in which the third went first, just that resume is needed |
+| The partner vouches, if the third had gone first and the disk is as it was | Built |
+
+To lose a write then takes all of this. The third host is away. The pair is cut apart. The third returns unseen by the partner, resumes with the other, and goes again. And the other's disk is put back to within 3 s of the cut.
+That is a disk put back beside a silent host, which the manual now rules out. No Spin model has this rule, since it is no proof: it only narrows the histories in which that assumption matters.
+
+Named tokens [still wait](bugs/kb23-restart-beside-dead-host-stops-tokens.md). The same rule would let a revoked one work in that history, and revocation makes no such assumption.
+
 ## What is given up
 
 Release 0.7.0 lost no write to one old disk, however many hosts were down, since it waited for all. Now a silent host and an old disk together can cost a write, if all of this holds:

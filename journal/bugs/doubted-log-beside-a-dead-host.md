@@ -3,7 +3,7 @@
 - **Ids.** J51
 - **State.** Open.
 
-**Fixed where a coupler answers,** by [doubting every log](../doubted-disks.md). Where none does, it is open: `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersAfterARestartBesideADeadHost`. The rest describes release 0.5.0.
+**Fixed where a coupler answers,** by [doubting every log](../doubted-disks.md). Where none does, [its partner vouches](../one-missing-server.md#a-restart-beside-a-dead-host) for a host that left after the dead one. It is open for one that left before, or has a new disk: `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersIfAHostDiedDuringARestart`. The rest describes release 0.5.0.
 
 **Narrowed.** A `chown` or `chmod` after a clean stop no longer does it.
 
@@ -12,7 +12,7 @@
 - **Cause.** A `chown` moves the log's `ctime`, so the log [may be an old one](n1-bad-disk-restarts-old-run.md). It may then have forgotten a resume that it made with the silent host, and the owner has no proof that its run is the latest. A new or torn log is in the same place.
 - **Fix.** A host that stops makes a new file, `retained.seal`. It names the log's last write, its own inode and time of birth, and the folder's `mtime`. While all three hold, the log is the latest, whatever its `ctime`.
   The host replaces the seal before its next write, so an old one that is copied back names another birth, and one that is moved back changes the folder.
-- **Test.** `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersAfterARestartBesideADeadHost`.
+- **Test.** `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersIfAHostDiedDuringARestart`.
 - **Cost.** One sync of the folder at each start.
 - **Not chosen.** The log's own birth, inode or generation: `cp -p` over the present log keeps all three, just as `chown` does. An extended attribute, which `cp -a` copies. The stored owner and mode, which miss a `chown` to the same owner.
 

@@ -241,6 +241,7 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
     take(Turn::yield);
   }
   take(std::get<Follower>(role_).on_sync(sync, arrived));
+  hear_partner(wire::seat_of(sync.epoch));
   in_run_ = true;
   if (starter_.active() && live()) starter_.rest();
   resign_if_departing();
@@ -262,8 +263,14 @@ void Seat::resign_if_departing() {
   if (was_rival && !copy_->has_base()) resignation_.begin_repeats(context_.now());
 }
 
+void Seat::hear_partner(SeatIndex seat) {
+  if (copy_ && copy_->has_base() && storage_.is_current())
+    last_pair_.hear(seat, copy_->roster(), copy_->held.cycle);
+}
+
 void Seat::on(const wire::Ack& ack, Instant arrived) {
   context_.note_heard(ack.seat, arrived);
+  hear_partner(ack.seat);
   if (auto* primary = std::get_if<Primary>(&role_)) take(primary->on_ack(ack, arrived));
 }
 
@@ -402,7 +409,9 @@ void Seat::report_to(const wire::Survey& survey) {
   disk.receipt = start.receipt;
   disk.pedigree = start.pedigree;
   disk.stored_pedigree = storage_.stored_pedigree();
-  const bool obeyed = is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle);
+  const bool obeyed = 
+      (is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle)) ||
+      (live() && storage_.is_current() && last_pair_.vouches_for(survey.seat));
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = is_busy_for(survey.seat),
@@ -441,6 +450,7 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   // It has another set of hosts in mind, and may have another's number.
   if (report.disk.move != context_.spec.past.move) return;
   starter_.on_report(report);
+  last_pair_.on_report(report, is_kin);
   if (const std::optional<wire::Report> other = recall_.on_report(report, live())) {
     drop_copy();
     storage_.adopt(

@@ -218,5 +218,54 @@ TEST(AbsentHost, AnOldDiskBesideItStartsNoEarlierRun) {
   }
 }
 
+/// With its couplers off, it runs for a second beside a dead host.
+void lose_a_host_with_no_couplers(Scenario& plant, std::uint32_t dead) {
+  plant.world.excuse_deadlines();
+  for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
+  plant.world.run_for(1s);
+  plant.host(dead).crash();
+  plant.world.run_for(1s);
+  write(plant, 5);
+}
+
+void stop_in_order(Scenario& plant, std::uint32_t host) {
+  plant.host(host).set_presence(replica::Presence::departing);
+  plant.world.run_for(1s);
+  plant.host(host).stop();
+  plant.world.run_for(1s);
+}
+
+TEST(AbsentHost, EachOfTheOthersMayRestartWithNoCouplerToVouch) {
+  for (const std::uint32_t dead : {0, 1, 2}) {
+    for (const std::uint32_t first : {1, 2}) {
+      Scenario plant({.standbys = 2, .clients = 0});
+      lose_a_host_with_no_couplers(plant, dead);
+      for (const std::uint32_t step : {first, 3 - first, first, first}) {
+        stop_in_order(plant, (dead + step) % 3);
+        plant.host((dead + step) % 3).start();
+        plant.world.run_for(4s);
+        ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 6), Outcome::done)
+            << dead << " " << first << " " << step;
+      }
+    }
+  }
+}
+
+TEST(AbsentHost, NoneIsVouchedForWhoseDiskIsEmptyOrOlder) {
+  for (const bool is_emptied : {false, true}) {
+    Scenario plant({.standbys = 2, .clients = 0});
+    lose_a_host_with_no_couplers(plant, 2);
+    const Disk::Contents old = is_emptied ? Disk::Contents() : plant.host(1).disk().contents();
+    plant.world.run_for(4s);
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      stop_in_order(plant, 1);
+      if (restarts == 0) plant.host(1).disk().replace(old);
+      plant.host(1).start();
+      plant.world.run_for(4s);
+      EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 6), Outcome::done) << is_emptied;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -157,18 +157,19 @@ TEST(Takeover, AHostThatAResumeHasReplacedGetsNoCouplerThatRebootsBesideAnother)
 }
 
 // doubted-log-beside-a-dead-host.md
-TEST(KnownBugTakeover, AControllerWhoseCouplersAreOffAnswersAfterARestartBesideADeadHost) {
+TEST(KnownBugTakeover, AControllerWhoseCouplersAreOffAnswersIfAHostDiedDuringARestart) {
   Scenario plant({.standbys = 2, .clients = 0});
   plant.world.excuse_deadlines();
   for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
-  plant.world.run_for(1s);
-  plant.host(2).crash();
   plant.world.run_for(1s);
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
   plant.host(1).set_presence(replica::Presence::departing);
   plant.world.run_for(1s);
   plant.host(1).stop();
   plant.world.run_for(1s);
+  plant.host(2).set_presence(replica::Presence::departing);
+  plant.world.run_for(1s);
+  plant.host(2).stop();
   plant.host(1).start();
   plant.world.run_for(4s);
   ASSERT_EQ(plant.world.primary(0), 0U);

@@ -31,10 +31,9 @@ bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Durati
   }) != 0;
 }
 
-Cycle last_cycle_beside(const Census& census, SeatIndex seat, const Spec& spec) {
-  const Report& newest = census[seat];
-  if (newest.stored_final) return newest.stored.cycle;
-  return newest.stored.cycle + scans_in(kOldestTrustedSave, spec.period);
+Cycle last_cycle_beside(const Report& report, const Spec& spec) {
+  if (report.stored_final) return report.stored.cycle;
+  return report.stored.cycle + scans_in(kOldestTrustedSave, spec.period);
 }
 
 bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied, const Spec& spec) {
@@ -69,7 +68,7 @@ bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
     return receipt.cycle > newest.stored.cycle && (receipt.seats != 0 || !newest.stored_final);
   };
   return has_same_hosts && (census.bad_disks(seat) | census.where(is_ahead)) == 0 &&
-         applied <= last_cycle_beside(census, seat, context.spec);
+         applied <= last_cycle_beside(newest, context.spec);
 }
 
 }  // namespace vplc::replica

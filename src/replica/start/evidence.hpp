@@ -15,8 +15,8 @@ bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Durati
 /// stopped saving, has gone back, or was not the last.
 bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied, const Spec& spec);
 
-/// The last cycle that a copy may have stored, if it lost power together with the one at `seat`.
-Cycle last_cycle_beside(const Census& census, SeatIndex seat, const Spec& spec);
+/// The last cycle that a copy may have stored, if it lost power together with the one that reports.
+Cycle last_cycle_beside(const wire::Report& report, const Spec& spec);
 
 /// A copy that holds that cycle leaves a run which goes on. It stores a receipt for the next that
 /// names no disk, so that nothing restarts from its state while a later one may be on a silent

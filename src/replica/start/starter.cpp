@@ -654,7 +654,7 @@ std::optional<Launch> Starter::launch() {
     cycle = std::max(cycle, dated) + (trusts_date ? 0 : resumes * kResumeCycles);
     cycle = std::max(cycle, last_applied_ + 1);
     if (spares_a_seat()) {
-      ledger.given_up.add(last_cycle_beside(census_, spec.seat, spec), cycle);
+      ledger.given_up.add(last_cycle_beside(census_[spec.seat], spec), cycle);
     } else if (request_ != nullptr && request_->doubt == StopDoubt::missing_disk) {
       ledger.given_up.add(stored.cycle, cycle);
     }
