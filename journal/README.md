@@ -5,7 +5,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | Part | Decision | Read |
 |---|---|---|
 | The whole | Hot standby by scans, where the controller's own I/O decides who owns it | [Prior art](prior-art.md), [ownership](ownership.md), [its model](model.md) |
-| | Two standbys, either of which clears a scan | [Three copies](three-copies.md), [the attempts to break it](three-copies-proof.md) |
+| | Two standbys, either of which clears a scan | [Three copies](three-copies.md), [the attempts to break it](three-copies-proof.md), [two rooms](two-rooms.md) |
 | | The protocol has no thread, socket or clock, so that it can be simulated | [The simulator](simulator.md) |
 | Timing | A scan runs ahead of its outputs, and a standby sends them | [Lead](lead.md), [who releases](who-releases.md) |
 | | One detector tests its own paths before it blames a partner | [Detector](detector.md), [suspicion](suspicion.md) |

@@ -84,6 +84,7 @@ std::vector<replica::SeatPlace> seat_places(const plant::Plant& plant,
     place.host = plant::controller_id(host.name);
     place.rack = first - controller.seats.begin();
     place.usual = place.rank <= controller.standbys;
+    place.witness = host.witness;
     place.closed = has_bit(controller.closed_seats, places.size() - 1);
   }
   return places;

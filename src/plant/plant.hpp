@@ -41,6 +41,8 @@ struct Host {
   bool link_stated = false;
   /// The name in its address. Empty if that is written in numbers.
   std::string machine;
+  /// It votes and keeps receipts, and never has a copy.
+  bool witness = false;
 
   /// Its name has no address just now, so it counts as down. Nothing may be sent to `address`.
   [[nodiscard]] bool is_unresolved() const { return address.ip == 0 && !machine.empty(); }

@@ -66,7 +66,10 @@ class Context {
   /// How many standbys a primary should have.
   [[nodiscard]] std::size_t wanted_standbys() const { return wanted_standbys_; }
   /// This seat would take a copy, and keep the one that it has.
-  [[nodiscard]] bool serving() const { return services.presence == Presence::serving && !closed(); }
+  [[nodiscard]] bool serving() const {
+    return services.presence == Presence::serving && !closed() && !only_witnesses();
+  }
+  [[nodiscard]] bool only_witnesses() const { return spec.seats[spec.seat].witness; }
   [[nodiscard]] bool departing() const { return services.presence == Presence::departing; }
 
   // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.

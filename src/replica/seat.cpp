@@ -217,8 +217,9 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   // If it has paired this copy just now, though, silence would cost it a claim.
   const bool is_paired =
       copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
-  const bool takes_no_copy =
-      context_.closed() || context_.departing() || context_.services.presence == Presence::draining;
+  const bool takes_no_copy = context_.closed() || context_.only_witnesses() ||
+                             context_.departing() ||
+                             context_.services.presence == Presence::draining;
   if (takes_no_copy && !(copy_ && copy_->has_base()) && !is_paired) return;
   // And this. A primary may remember this seat from before a revision rebuilt it.
   if (!copy_ && has_bit(built_otherwise_, wire::seat_of(sync.epoch))) {
@@ -409,9 +410,8 @@ void Seat::report_to(const wire::Survey& survey) {
   disk.receipt = start.receipt;
   disk.pedigree = start.pedigree;
   disk.stored_pedigree = storage_.stored_pedigree();
-  const bool obeyed = 
-      (is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle)) ||
-      (live() && storage_.is_current() && last_pair_.vouches_for(survey.seat));
+  const bool obeyed = (is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle)) ||
+                      (last_pair_.vouches_for(survey.seat) && storage_.is_current() && live());
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = is_busy_for(survey.seat),

@@ -32,6 +32,8 @@ struct SeatPlace {
   std::uint32_t host = 0;
   /// It is a member, for a seat that has heard of no wire::Membership.
   bool counted = true;
+  /// It votes and keeps receipts, and never has a copy.
+  bool witness = false;
 };
 
 struct Sender {

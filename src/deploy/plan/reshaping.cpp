@@ -9,6 +9,7 @@
 #include "deploy/revision/layout.hpp"
 #include "plant/keys/certificate.hpp"
 #include "plant/placement/placement.hpp"
+#include "plant/placement/rooms.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -148,10 +149,21 @@ class Planner {
     Placement ranked{hosts};
     if (fresh.pinned.empty()) part_racks(ranked, 1);
     if (fresh.pinned.empty() && controller.standbys > 1 && hosts != had) part_racks(ranked, 2);
-    Placement next = timed(controller, arrived_at(old, ranked.preferred()), fresh);
+    hosts = with_witness(controller, ranked.preferred());
+    Placement next = timed(controller, arrived_at(old, hosts), fresh);
     if (!keeps_hosts(old, hosts)) plan_.reseated.push_back(controller.name);
     note_hosts(controller.name, old, next);
     return next;
+  }
+
+  [[nodiscard]] Names with_witness(const plant::Controller& controller, Names names) const {
+    if (!plant::has_witness(to_)) return names;
+    std::vector<std::uint32_t> hosts;
+    for (const std::string& name : names) hosts.push_back(to_.host_index(name));
+    plant::seat_witness(to_, controller, hosts);
+    names.clear();
+    for (const std::uint32_t host : hosts) names.push_back(to_.hosts[host].name);
+    return names;
   }
 
   /// No primary can take it anywhere, so other hosts than it had are a move.

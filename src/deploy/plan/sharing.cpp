@@ -8,6 +8,7 @@
 #include "base/random.hpp"
 #include "deploy/revision/layout.hpp"
 #include "plant/placement/placement.hpp"
+#include "plant/placement/rooms.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -34,6 +35,7 @@ class Sharing {
 
   /// Gives the host one more primary or standby, if that evens out the plant.
   bool give(std::uint32_t taker, std::size_t place) {
+    if (plant_.hosts[taker].witness) return false;
     std::vector<std::pair<Merit, const Controller*>> candidates;
     for (const Controller* controller : unmoved_) {
       if (place > plant::usual_standbys(*controller)) continue;
@@ -123,6 +125,9 @@ class Sharing {
     for (std::size_t place = steps_down ? kStandby : first_spare; place < controller.seats.size();
          ++place) {
       const std::uint32_t host = controller.seats[place];
+      // Beside a witness, each rack keeps its number of seats.
+      if (plant::has_witness(plant_) && (plant_.hosts[host].witness || apart(host, taker)))
+        continue;
       const auto beside = [&](std::uint32_t other) { return !apart(host, other); };
       const auto company =
           std::ranges::count_if(controller.seats, beside) + (beside(taker) ? 1 : 0);

@@ -14,8 +14,8 @@ template <typename Part>
 void visit_members(Part& part, auto& io) {
   using Type = std::remove_const_t<Part>;
   if constexpr (std::is_same_v<Type, Host>) {
-    auto& [name, rack, address, cores, link, data, link_stated, machine] = part;
-    io(name, rack, address, cores, link, data, link_stated, machine);
+    auto& [name, rack, address, cores, link, data, link_stated, machine, witness] = part;
+    io(name, rack, address, cores, link, data, link_stated, machine, witness);
   } else if constexpr (std::is_same_v<Type, Field>) {
     auto& [name] = part;
     io(name);

@@ -16,6 +16,7 @@
 #include "plant/description/read_scada.hpp"
 #include "plant/description/toml_text.hpp"
 #include "plant/placement/placement.hpp"
+#include "plant/placement/rooms.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -133,6 +134,8 @@ class Reader {
     if (const auto networks = table.find("networks")) plant_.networks = read_networks(*networks);
     addresses_.set_networks(plant_.networks);
     for (const Value& host : sections(table.require("host"), kMaxHosts)) read_host(host);
+    if (has_witness(plant_) && std::ranges::count(plant_.hosts, false, &Host::witness) < 2)
+      table.require("host").refuse("a plant with a witness needs two hosts that are none");
     for (const Value& field : table.list("field")) {
       plant_.fields.push_back({read_process_name(field.table({"name"}))});
     }
@@ -180,7 +183,8 @@ class Reader {
   }
 
   void read_host(const Value& value) {
-    const Table table = value.table({"name", "address", "rack", "cores", "link_gbit", "data"});
+    const Table table =
+        value.table({"name", "address", "rack", "cores", "link_gbit", "data", "witness"});
     Host host{.name = read_process_name(table)};
     const std::optional<Value> rack = table.find("rack");
     host.rack = rack ? rack->text() : host.name;
@@ -190,6 +194,10 @@ class Reader {
     if (const auto link = table.find("link_gbit")) {
       host.link_bits_per_second = static_cast<std::uint64_t>(link->number(0.01, 1000) * 1e9);
       host.link_stated = true;
+    }
+    if (const auto witness = table.find("witness")) {
+      witness->require_rules(plant_.rules, Level::k0_8);
+      host.witness = witness->boolean();
     }
     host.data_folder = read_path(table.find("data"), "data/" + host.name);
     plant_.hosts.push_back(std::move(host));
@@ -289,6 +297,21 @@ class Reader {
     }
   }
 
+  void leave_out_witnesses(const Table& table, Controller& controller) const {
+    if (!has_witness(plant_)) return;
+    const auto keeps_copies = [&](std::uint32_t host) { return !plant_.hosts[host].witness; };
+    const auto keepers = static_cast<std::uint32_t>(
+        controller.pinned ? std::ranges::count_if(controller.seats, keeps_copies)
+                          : std::ranges::count(plant_.hosts, false, &Host::witness));
+    if (keepers <= std::min(controller.standbys, 1U)) {
+      table.require("hosts").expected(
+          fmt::format("{} no witness, since a witness runs no copy",
+                      controller.standbys == 0 ? "a host that is" : "two hosts that are"));
+    }
+    controller.standbys = std::min(controller.standbys, keepers - 1);
+    if (controller.pinned) seat_witness(plant_, controller, controller.seats);
+  }
+
   void read_redundancy(const Table& table, Controller& controller) const {
     const std::optional<Value> count = table.find("standbys");
     controller.standbys = count ? count->integer(0, 2) : kDefaultStandbys;
@@ -308,6 +331,7 @@ class Reader {
         hosts->expected("at least two hosts, unless standbys is 0");
       }
     }
+    leave_out_witnesses(table, controller);
     if (const auto after = table.find("after_power_loss")) {
       controller.restarts_unasked = after->choice({"wait", "restart"}) == 1;
     }

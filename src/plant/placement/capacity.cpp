@@ -8,6 +8,7 @@
 #include <set>
 
 #include "plant/placement/costs.hpp"
+#include "plant/placement/rooms.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -50,7 +51,8 @@ class Loads {
   /// Adds the controller's copies, times `sign`, where they run while `gone` is.
   void add(const Controller& controller, double sign, std::optional<std::uint32_t> gone = {}) {
     std::vector<std::uint32_t> seats = controller.seats;
-    if (gone) std::erase(seats, *gone);
+    std::erase_if(seats,
+                  [&](std::uint32_t host) { return host == gone || plant_.hosts[host].witness; });
     const std::size_t copies = copies_of(controller, seats.size());
     for (std::size_t rank = 0; rank < copies; ++rank) {
       add_copy(seats[rank], controller, work_of(plant_, controller, rank, copies), sign);
@@ -140,9 +142,12 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
     }
     // With no couplers, only a third host can tell a standby that it may take over.
     const bool needs_three = each.stop_on_standby_loss || each.io.segments.empty();
-    if (each.seats.size() == 1 || (each.seats.size() == 2 && needs_three)) {
+    const auto keepers = std::ranges::count_if(
+        each.seats, [&](std::uint32_t host) { return !plant.hosts[host].witness; });
+    if (keepers == 1 || (each.seats.size() == 2 && needs_three) ||
+        (keepers == 2 && each.stop_on_standby_loss)) {
       alone.push_back(each.name);
-    } else if (each.seats.size() == 2) {
+    } else if (keepers == 2) {
       no_spare.push_back(each.name);
     }
     if (each.seats.size() > 1 &&
@@ -159,6 +164,7 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
   warn(alone, "would stop with one host gone");
   warn(no_spare, "would stay degraded with one host gone, for want of a third");
   warn(one_rack, "would lose both copies with one rack gone");
+  std::ranges::move(losses_of_racks(plant), std::back_inserter(result.warnings));
   result.fits = alone.empty();
 }
 

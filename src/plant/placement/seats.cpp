@@ -9,6 +9,7 @@
 
 #include "base/random.hpp"
 #include "plant/placement/placement.hpp"
+#include "plant/placement/rooms.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -33,7 +34,7 @@ std::size_t most_seats(const Controller& controller) {
 Hosts make_ring(const std::vector<Host>& hosts) {
   std::map<std::string_view, std::map<std::string_view, std::uint32_t>> racks;
   for (std::uint32_t host = 0; host < hosts.size(); ++host) {
-    racks[hosts[host].rack][hosts[host].name] = host;
+    if (!hosts[host].witness) racks[hosts[host].rack][hosts[host].name] = host;
   }
   std::multimap<double, std::uint32_t> by_angle;
   for (const auto& [rack, members] : racks) {
@@ -288,6 +289,11 @@ class Seating {
 
 std::size_t seats_due(const Plant& plant, const Controller& controller) {
   if (controller.pinned) return controller.seats.size();
+  if (has_witness(plant)) {
+    Hosts hosts;
+    seat_witness(plant, controller, hosts);
+    return hosts.size();
+  }
   return controller.standbys == 0 ? 1 : std::min(plant.hosts.size(), most_seats(controller));
 }
 
@@ -307,7 +313,13 @@ std::string_view how_to_reseat(const Plant& plant) {
 }
 
 void assign_seats(Plant& plant, Partners partners) {
+  Controllers unseated;
+  for (Controller& controller : plant.controllers) {
+    if (controller.seats.empty()) unseated.push_back(&controller);
+  }
   Seating(plant, partners).run();
+  if (!has_witness(plant)) return;
+  for (Controller* controller : unseated) seat_witness(plant, *controller, controller->seats);
 }
 
 }  // namespace vplc::plant

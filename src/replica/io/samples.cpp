@@ -347,8 +347,9 @@ SeatIndex Samples::best_witness(const StandbySeats& members) const {
     const bool for_good = spec.io.segments.empty();
     return std::tuple(seat == members[0], seat == spec.seat,
                       for_good && witnesses_[seat].unanswered > 0,
-                      for_good && witnesses_[seat].leaving, for_good && spec.seats[seat].usual,
-                      seat == members[1], for_good ? 0 : ~witnesses_[seat].asked,
+                      for_good && witnesses_[seat].leaving && !spec.seats[seat].witness,
+                      for_good && spec.seats[seat].usual, seat == members[1],
+                      for_good ? 0 : ~witnesses_[seat].asked,
                       shares_rack(seat, spec.seat) || shares_rack(seat, members[0]),
                       shares_rack(seat, members[1]));
   };

@@ -59,6 +59,14 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   return copy;
 }
 
+/// The hosts that could store its state.
+int count_keepers(const Context& context) {
+  int count = 0;
+  for (const SeatIndex seat : Bits(hosted_seats(context)))
+    count += context.spec.seats[seat].witness ? 0 : 1;
+  return count;
+}
+
 }  // namespace
 
 Primary::Primary(Copy& copy, Turn turn)
@@ -508,7 +516,7 @@ void Primary::press_for_lease(Instant now) {
 /// which its answers call unsaved, but not when it is about to stop as well.
 std::uint8_t Primary::disks_needed() const {
   const Context& context = copy_.context;
-  const int hosts = std::popcount(hosted_seats(context));
+  const int hosts = count_keepers(context);
   return hosts > 2 || (hosts == 2 && is_stopping(context.services.presence)) ? 2 : 1;
 }
 
@@ -539,7 +547,7 @@ bool Primary::has_unsaved_writes() const {
     second_disk = std::max(second_disk, group_.standby(place).saved_cycle());
   }
   // Of two hosts, the one that stays must do with its own.
-  const bool needs_two = std::popcount(hosted_seats(copy_.context)) > 2;
+  const bool needs_two = count_keepers(copy_.context) > 2;
   return copy_.saved_cycle() < needed || (needs_two && second_disk < needed);
 }
 
