@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 69
+## Open: 70
 
 ### Access
 
@@ -64,6 +64,7 @@
 - [After a clean stop, three hosts start only together](clean-start-needs-every-host.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
+- [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)

@@ -266,6 +266,23 @@ TEST(ForgetfulDisk, AnyOneThatSurvivesShowsThatAFirstRunBegan) {
   EXPECT_FALSE(plant.world.resume(0, false, {}));
 }
 
+// first-start-beside-a-slow-disk.md
+TEST(KnownBugFirstStart, ASlowDiskOnlyDelaysIt) {
+  store::MemoryDisk formatted;
+  store::Log(formatted).format();
+  bool starts = true;
+  for (std::uint64_t seed = 1; seed <= 1000 && starts; ++seed) {
+    Scenario plant({.hosts = 3, .clients = 0}, seed);
+    plant.judged = false;
+    black_out(plant);
+    for (const std::uint32_t host : {0, 1, 2}) plant.host(host).disk().replace(formatted.file);
+    plant.host(2).disk().set_delay(1s);
+    plant.world.start_hosts();
+    starts = plant.world.run_until([&] { return plant.machine().driven(); }, 30s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts), "starts");
+}
+
 TEST(ForgetfulDisk, AResumeBesideOneComesBackStopped) {
   Scenario plant({.hosts = 2, .clients = 0});
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
