@@ -665,3 +665,16 @@ A model that made none of these changes read them.
 | `test_a_network_that_drops_multicast_trips_nothing_and_is_named_until_it_is_mended` | It judges the alarm that it waited for. It used to ask again, and failed once when a copy had moved in between | The same demand on the text, and the same limits. **Slightly weaker:** one look must show the alarm, where two had to. Neither version shows that it lasts until the mend |
 | `test_every_route_is_described_and_answers_as_described` | It makes the new call `shutdown` last | As strict. That call still gets its 401 and 403 in the loop, and must succeed at the end |
 | Python modules with the sanitizers | CI runs only those of `tests/sanitized.txt`. See [CI in phases](ci-in-phases.md) | The names select the same modules as the patterns did. **Weaker than 0.7.0,** at 43 modules of 225. None of them uses `--xdp`, and none is from `e2e/install`, so run all modules before a release |
+
+## Starts beside a missing server, by a second reader
+
+| Change | Verdict of a model tester |
+|---|---|
+| `test_runs` stops the field, and expects "running on host03" in place of "needs host03" | The old refusal is gone with its feature there. But no test of real processes then showed the refusal that remains, so `test_absent_host` now has one |
+| `test_one_disk` resumes after a clean stop with no `--force` | Stricter. It reboots the field, since the controller would otherwise start by itself |
+| `wait_without_host3` leaves the field off, and `Resume.ItNamesEverySeatThatMayHaveAConfirmedWrite` resumes one host sooner | Gone with their feature. Both still demand a wait where one is due |
+| `Unattended.ItWaitsForAllButOneOfHostsThatBootMinutesApart` allows 5 s in place of 500 ms | The 3 s wait is the feature. **Slightly weaker:** it no longer shows a prompt restart once the last host is up |
+| The expected failure `test_two_hosts_start_after_a_clean_stop` reboots the field | Rightly narrowed, since the other case is fixed and has a test |
+| `ForgetfulDisk.AStopThatTwoDisksHaveOutlivesTheRollbackOfEither` resumes with `starts` | As strict. Only the stored stop can then keep it stopped |
+| The repeat of a dropped stop loses its expected failure | Stricter. It demands the exit status and the message |
+| `vplc check` no longer names a literal with `$00` in it | Gone with its feature |

@@ -69,3 +69,11 @@ Release 0.7.0 lost no write to one old disk, however many hosts were down, since
 
 No rule can avoid that and still go on: the disks that answer are exactly as after an ordinary power cut. `limit-silent-and-old` and `limit-restart-and-old` are these histories.
 A start on a coupler's word has two narrower ones, in which that coupler was out of reach for a time. Two seats then confirmed a hold, or made a run whose start the third had answered but not recorded.
+
+## A second reading
+
+A model tester read these arguments against the code, and ran about 70 random stops and power cuts on real processes, each with one host missing. Some were in a roll from 0.7.0.
+No controller with three seats or more lost a confirmed write or stop. Two histories went beyond what the manual said, and it now names them.
+
+- The old disk and the silent host need not come at once. With c down, a and b confirmed a write. After a power cut all three were up, and b's disk was put back while the controller was lost. Then a died, and a plain resume went on without the write. Only a run repairs an old disk.
+- The host that outlived the others has more than unsaved stops. After two crashes, a ran alone for 25 s, and the site lost power. A restart without a took a retained count back by those 25 s, where 0.7.0 waited. No disk that answers can show that either.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 70
+## Open: 71
 
 ### Access
 
@@ -24,6 +24,7 @@
 - [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
+- [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)

@@ -4,6 +4,7 @@ import shutil
 import time
 
 from deploy import test_lost_lines
+from deploy.test_two_folders import TwoFoldersCase
 from known_bug import known_bug
 
 
@@ -62,3 +63,15 @@ class FolderTest(test_lost_lines.VersionCase):
         time.sleep(test_lost_lines.SECONDS_TO_FOLLOW)
         with known_bug("old-folder-refuses-a-new-line", "loses its seat on c"):
             self.assert_no_alarm_comes("a", "does not follow")
+
+
+class FirstRevisionTest(TwoFoldersCase):
+    options = ()
+
+    def test_an_older_copy_does_not_undo_what_the_hosts_started_with(self):
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.up()
+        self.deploy(self.anna)
+        trial = self.run_vplc("deploy", self.ben / "plant.toml", "--dry-run", statuses=(0, 1))
+        with known_bug("older-copy-undoes-a-first-revision", "would undo newer changes"):
+            self.assertIn("would undo newer changes", trial.stderr)

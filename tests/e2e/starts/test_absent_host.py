@@ -39,3 +39,14 @@ class AbsentHostTest(test_unattended.UnattendedCase):
         self.expect_it_to_run_with_its_write()
         self.assertEqual(self.read("line", "AtFirst"), 0)
         self.assertEqual(self.restarts(), [])
+
+    def test_a_resume_names_the_host_that_the_others_left_running(self):
+        self.begin()
+        for host in self.live[1:3]:
+            host.terminate()
+            host.wait()
+        self.cut_the_power_and_boot(test_unattended.HOSTS[:2])
+        self.wait_for(lambda: "needs host3." in self.run_vplc(
+            "resume", self.plant, "line", statuses=(1,)).stderr, "the refusal")
+        self.start("host", self.plant, "host3")
+        self.expect_it_to_run_with_its_write()
