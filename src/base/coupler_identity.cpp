@@ -35,16 +35,14 @@ class Mixer {
 };
 
 CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const DeviceMap* device,
-                                  Duration period, bool resolved) {
+                                  Duration watchdog, bool resolved) {
   Mixer mix;
   for (const Region region : {coupler.inputs, coupler.outputs}) {
     mix(region.size, region.size > 0 ? region.offset : 0);
   }
   // Only the field acts on these, so nothing else would show that it has missed a change.
   mix(coupler.stay_safe, coupler.latched_bits.size());
-  // A revision that only changes the period must not halt a controller whose hosts have yet to take
-  // it up.
-  mix(coupler.watchdog == kWatchdogPeriods * period ? 0 : coupler.watchdog.count());
+  mix(watchdog.count());
   for (const std::uint16_t latched : coupler.latched_bits) mix(latched);
   for (const std::uint8_t safe : coupler.safe_outputs) mix(safe);
   if (device != nullptr) {
@@ -72,8 +70,14 @@ CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const DeviceMap* de
 
 CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration period) {
   const DeviceMap* device = io.device_of(coupler);
-  return {digest_of(io.couplers[coupler], device, period, false),
-          digest_of(io.couplers[coupler], device, period, true)};
+  const Settings* const first = io.settings ? &io.settings->first : nullptr;
+  Duration watchdog =
+      first != nullptr ? first->couplers[coupler].watchdog : io.couplers[coupler].watchdog;
+  // A revision that rebuilds it for another period must not halt a controller whose hosts have yet
+  // to take that up.
+  if (watchdog == kWatchdogPeriods * (first != nullptr ? first->period : period)) watchdog = {};
+  return {digest_of(io.couplers[coupler], device, watchdog, false),
+          digest_of(io.couplers[coupler], device, watchdog, true)};
 }
 
 CouplerIdentity identity_of(const DeviceMap& device) {

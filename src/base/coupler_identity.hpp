@@ -6,10 +6,6 @@
 
 namespace vplc {
 
-/// A coupler's `watchdog` is at least so many of its controller's periods, and by default just
-/// that.
-inline constexpr int kWatchdogPeriods = 2;
-
 /// Two digests of its places in %I and %Q, of how it goes safe and latches, and of its device and
 /// that device's blocks. Its name is left out, since that may change while it runs. They differ
 /// only if the device's machine is given by a name, which may stand for different addresses at the
@@ -26,6 +22,7 @@ struct CouplerIdentity {
   }
 };
 
+/// It goes by the first settings, if the map has a history.
 CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration period);
 /// The same for only a device's address and unit.
 CouplerIdentity identity_of(const DeviceMap& device);

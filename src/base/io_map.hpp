@@ -12,6 +12,7 @@
 #include "base/bytes.hpp"
 #include "base/coupler_set.hpp"
 #include "base/device_map.hpp"
+#include "base/settings.hpp"
 #include "base/time.hpp"
 
 namespace vplc {
@@ -115,6 +116,8 @@ struct IoMap {
   /// A bit for each coupler that came, and that has gone, since the controller was built.
   CouplerSet added = 0;
   CouplerSet removed = 0;
+  /// Nothing until a deploy has changed some in the running controller. The map has the present.
+  std::optional<SettingsHistory> settings;
 
   /// Its couplers are all devices that the primary drives. They have no field, and never vote.
   [[nodiscard]] bool is_direct() const { return segments.empty() && !couplers.empty(); }
@@ -152,6 +155,14 @@ std::set<std::string> unresolved_names(const IoMap& io);
 
 /// The map as it was when it had only so many couplers.
 IoMap first_couplers(IoMap io, std::size_t count);
+
+CouplerSettings settings_of(const IoMap& io, std::size_t coupler);
+std::vector<CouplerSettings> coupler_settings_of(const IoMap& io);
+void put_settings(IoMap& io, std::size_t coupler, const CouplerSettings& settings);
+/// For the couplers that both have.
+void put_settings(IoMap& io, const Settings& settings);
+/// The map with its first settings, and no history.
+IoMap as_built(IoMap io);
 
 /// Whether a running controller can go from one map to the other.
 bool extends(const IoMap& later, const IoMap& earlier);

@@ -146,10 +146,10 @@ Reply Caller::call_controller(Call call, Instant deadline, const Wanted& wanted,
   const Verb asked = call.verb;
   const bool resumes =
       asked == Verb::resume || (asked == Verb::force_restart && !call.only_if_lost);
+  const Duration period = asked == Verb::deploy ? controller.longest_period() : controller.period;
   // The resume of a faulted controller reads two scans first, and no other call more than one.
-  const Instant end =
-      deadline + controller.period * (asked == Verb::deploy ? kPeriodsToRewire : int{resumes});
-  Search::Terms terms = terms_for(asked, end, controller.period);
+  const Instant end = deadline + period * (asked == Verb::deploy ? kPeriodsToRewire : int{resumes});
+  Search::Terms terms = terms_for(asked, end, period);
   terms.lease = lease;
   terms.may_resume = resumes;
   const auto search = [&] {

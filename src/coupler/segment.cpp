@@ -46,6 +46,7 @@ Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std
     wiring.numbers.at(wiring.couplers.size()) = number;
     wiring.couplers.push_back(io.couplers[number]);
   }
+  wiring.has_changed_settings = io.settings.has_value();
   return wiring;
 }
 
@@ -74,6 +75,7 @@ void Segment::copy_from(const Segment& other) {
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   told_period_ = other.told_period_;
+  told_in_ = other.told_in_;
   copy_used(couplers_, used_, other.couplers_, other.used_);
   copy_used(latches_, used_latches_, other.latches_, other.used_latches_);
 }
@@ -173,8 +175,10 @@ bool Segment::vote(const Wiring& wiring, const wire::Parcel& parcel, Instant arr
 
 Duration Segment::watchdog(const Wiring& wiring, std::size_t coupler) const {
   const Duration described = wiring.couplers[coupler].watchdog;
-  return described == kWatchdogPeriods * wiring.period ? kWatchdogPeriods * period(wiring)
-                                                       : described;
+  const Duration least = kWatchdogPeriods * period(wiring);
+  const bool is_default =
+      !wiring.has_changed_settings && described == kWatchdogPeriods * wiring.period;
+  return is_default ? least : std::max(described, least);
 }
 
 wire::Cycle Segment::newest_applied() const {
@@ -194,8 +198,12 @@ bool Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arr
   for (const std::size_t i : Bits(powered_)) {
     if (notice.epoch < couplers_[i].arbiter.promised()) return true;
   }
-  const bool is_new_period = notice.period != period(wiring);
-  told_period_ = notice.period;
+  const bool is_overtaken = notice.epoch == told_in_.epoch && notice.scans_of_run < told_in_.cycle;
+  const bool is_new_period = !is_overtaken && notice.period != period(wiring);
+  if (!is_overtaken) {
+    told_period_ = notice.period;
+    told_in_ = {notice.epoch, notice.scans_of_run};
+  }
   terminals.hear(notice, arrived);
   for (const std::size_t i : Bits(powered_)) {
     if (!is_new_period || !is_driven_at(i, arrived)) continue;
@@ -327,6 +335,7 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
   coupler.trip.confirm(frame.sampled);
   if (coupler.locked) return;
   coupler.driving = true;
+  told_period_ = period(wiring);
   coupler.expires = arrived + watchdog(wiring, index);
   terminals.apply(index, outputs, frame, arrived);
 }

@@ -28,6 +28,8 @@ struct Wiring {
   Bytes identities{};
   /// The multicast group that it listens to as well.
   std::optional<Address> group{};
+  /// A deploy has changed them while it ran, so a watchdog of two periods need be no default.
+  bool has_changed_settings = false;
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
@@ -120,7 +122,7 @@ class Segment {
   [[nodiscard]] wire::Cycle applied_cycle(std::size_t coupler) const {
     return couplers_[coupler].arbiter.applied().cycle;
   }
-  /// A default watchdog follows the period that the primary runs at.
+  /// A default watchdog follows the period that the primary has named, and none is shorter.
   [[nodiscard]] Duration watchdog(const Wiring& wiring, std::size_t coupler) const;
 
   // The steps of `receive`, for a witness, whose messages travel in its host's datagrams.
@@ -227,8 +229,11 @@ class Segment {
   bool awaits_notice_ = false;
   Instant last_sample_;
   Question last_question_;
-  /// It is 0 until a notice has come.
+  /// It is 0 until a notice has come or a coupler has been driven. From then on only a notice
+  /// changes it, since a field may get a revision before the primary does.
   Duration told_period_{};
+  /// The epoch and `scans_of_run` of the newest notice.
+  wire::ScanId told_in_;
   /// Any other coupler or latch is as it was made.
   wire::CouplerMask used_ = 0;
   wire::CouplerMask used_latches_ = 0;

@@ -39,6 +39,8 @@ struct Orders {
   bool may_be_on = false;
   /// The time of the device's own watchdog, or 0 if that is not known.
   Duration own_watchdog{};
+  /// Unless 0, it takes the place of DeviceMap::poll.
+  Duration poll{};
 };
 
 struct Reading {

@@ -108,6 +108,7 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
                                         : device::Writing::outputs;
     orders_.until = duty.absent_at;
     orders_.watchdog = duty.watchdog;
+    orders_.poll = duty.poll;
     orders_.own_watchdog = own_watchdog;
     if (driver_) driver_->order(orders_);
   }

@@ -33,8 +33,8 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key, bool mult
     if (multicast && io.segments.size() > 1)
       spec.wirings.back().group = wire::group_of(controller.id, io, post);
   }
-  spec.model =
-      model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
+  spec.model = model::make_model(controller.model.kind, controller.model.seed, io,
+                                 controller.first_period());
   spec.output_bytes = io.couplers.back().outputs.end();
   for (const DeviceMap& device : io.devices) {
     spec.device_couplers |= only(device.coupler);
@@ -358,6 +358,7 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
     duty.is_claimed =
         duty.is_driven || (told.is_recent(now) && has_bit(told.with_devices, coupler));
     duty.watchdog = segment_->watchdog(wiring, here);
+    duty.poll = io.device_of(coupler)->poll;
     duty.absent = has_bit(state.absent, here);
     duty.absent_at = version_->readings[coupler].stale_at;
     duty.watchdog_due = segment_->check_watchdogs(wiring, state.time, *this);

@@ -73,6 +73,7 @@ struct Duty {
   Instant absent_at;
   /// As Segment::watchdog.
   Duration watchdog{};
+  Duration poll{};
   /// The outputs may go safe then.
   Instant watchdog_due = kNever;
   /// The outputs are the program's, even if they equal the safe values.

@@ -57,8 +57,9 @@ std::map<std::uint32_t, Place> places_on(const plant::Plant& plant, std::uint32_
     const auto seat = static_cast<wire::SeatIndex>(std::ranges::find(seats, host) - seats.begin());
     const std::uint32_t lane = plant::lane_of(plant.hosts[host], controller);
     const Past past = plant.past_of(controller);
-    const std::string terms = fmt::format("{} {} {} {} {}", seat, past.founders(), lane, past.move,
-                                          plant::lasting_build_of(plant, controller));
+    const std::string terms =
+        fmt::format("{} {} {} {} {} {}", seat, past.founders(), lane, plant.hosts[host].cores,
+                    past.move, plant::lasting_build_of(plant, controller));
     places[controller.id] = {index, seat, lane, std::hash<std::string>{}(terms),
                              std::make_shared<IoMap>(controller.io)};
     places[controller.id].peers = peers_of(plant, controller);
@@ -143,6 +144,8 @@ struct Host::Parts {
         keys_folder(plant.keys_folder),
         keys(plant::read_host_keys(keys_folder)),
         realtime(!options.cpus.empty() || !crowded(plant, host_index)),
+        first_lanes(plant.hosts[host_index].lanes()),
+        cores(plant.hosts[host_index].cores),
         link(share_of_link(plant, plant.hosts[host_index])),
         networks(plant.networks),
         disk(plant.hosts[host_index].data_folder),
@@ -179,6 +182,9 @@ struct Host::Parts {
   std::unique_ptr<replica::KeyRing> key_ring;
   const bool realtime;
   const Instant began = os::now();
+  const std::uint32_t first_lanes;
+  /// Those that its lanes were given their CPUs by.
+  std::uint32_t cores;
   const Link link;
   /// As when it started.
   const Networks networks;
@@ -212,10 +218,11 @@ struct Host::Parts {
 std::pair<replica::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant& plant,
                                                               const Place& place) {
   const plant::Controller& controller = plant.controllers[place.index];
-  const auto& [program, image, rewired] = place.loaded;
+  const auto& [program, image, rewired, settings] = place.loaded;
   log.take_seat(controller.id, plant.past_of(controller), place.seat);
   store::Slot& slot =
-      slots.try_emplace(controller.id, controller.id, program, image, log, rewired).first->second;
+      slots.try_emplace(controller.id, controller.id, program, image, log, rewired, settings)
+          .first->second;
   slot.hold_starts(options.hold_starts);
   standing.hear_of(slot.stored_revision());
   seated[controller.id] = {place, edition_of(place.loaded).id};
@@ -248,7 +255,8 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
                                     .send_apart = true,
                                     .urgent = setup.config.fastest,
                                     .networks = networks});
-    net::xdp::Device* const card = xdp[address.ip].get();
+    // A card has the channels of the lanes that the host began with.
+    net::xdp::Device* const card = lane < first_lanes ? xdp[address.ip].get() : nullptr;
     if (card != nullptr) card->steering().steer(address, lane);
     return net::xdp::join(std::move(socket), card != nullptr ? &card->channel(lane) : nullptr);
   };
@@ -441,6 +449,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     const std::scoped_lock lock(parts.mutex);
     seated.place.peers = found->second.peers;
     const plant::Controller& controller = plant.controllers[found->second.index];
+    parts.flight_recorder.add_seat(controller);
     change.moved.emplace_back(id, seat_places(plant, controller));
     change.pasts.emplace_back(id, plant.past_of(controller));
     change.senders.emplace_back(id, senders_of(plant, controller));
@@ -469,6 +478,11 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
       }
     }
     change = {};
+  }
+  if (parts.cores != plant.hosts[host_index].cores && parts.seated.empty()) {
+    parts.cores = plant.hosts[host_index].cores;
+    for (auto& [number, lane] : parts.lanes) lane.stop();
+    parts.lanes.clear();
   }
   for (const auto& [id, place] : arriving) {
     const bool has_lane = parts.lanes.contains(place.lane);

@@ -82,7 +82,7 @@ class Host {
   /// Stops the lanes where they are, and flushes the store.
   ~Host();
 
-  /// Takes the seats that it has in another plant, with the same `build_of` this host. A seat whose
+  /// Takes the seats that it has in another plant, in which it has the same address. A seat whose
   /// number and lasting build stay is not disturbed, and learns of new couplers with the next
   /// `offer`. Any other is dropped, or begins from the disk, or else this throws InService. If it
   /// throws, it may be called again. Not at the same time as `offer`, `keep_only` or itself.

@@ -19,12 +19,21 @@ std::uint64_t terms_of(const plant::Plant& plant, const plant::Controller& contr
 }  // namespace
 
 replica::Edition edition_of(const plant::Loaded& loaded) {
-  return replica::make_edition(loaded.program, loaded.initial_image, loaded.rewired);
+  return replica::make_edition(loaded.program, loaded.initial_image, loaded.rewired,
+                               loaded.settings);
+}
+
+replica::Tuning tuning_of(const plant::Plant& plant) {
+  return {.standby_releases = plant.tuning.release == plant::Release::by_standby,
+          .ship_whole_image = plant.tuning.changes == plant::ChangeDetection::whole_image,
+          .suspicion = plant.tuning.suspicion,
+          .lead = plant.tuning.lead};
 }
 
 replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wire::SeatIndex seat,
                         const plant::Loaded& loaded, const Key& host_key) {
   const plant::Controller& described = plant.controllers[controller];
+  const replica::Tuning tuning = tuning_of(plant);
   return {
       .id = described.id,
       .period = described.period,
@@ -32,17 +41,18 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
       .program = loaded.program,
       .initial_image = loaded.initial_image,
       .rewired = loaded.rewired,
+      .settings = loaded.settings,
       .io = described.io,
       .coupler_key = plant::derive_coupler_key(host_key, described.id),
       .seats = seat_places(plant, described),
       .seat = seat,
       .stop_on_standby_loss = described.stop_on_standby_loss,
       .restarts_unasked = described.restarts_unasked,
-      .standby_releases = plant.tuning.release == plant::Release::by_standby,
-      .ship_whole_image = plant.tuning.changes == plant::ChangeDetection::whole_image,
+      .standby_releases = tuning.standby_releases,
+      .ship_whole_image = tuning.ship_whole_image,
       .multicast = plant.tuning.multicast,
-      .suspicion = plant.tuning.suspicion,
-      .lead = plant.tuning.lead,
+      .suspicion = tuning.suspicion,
+      .lead = tuning.lead,
       .senders = senders_of(plant, described),
       .name = described.name,
       .terms = terms_of(plant, described),

@@ -138,6 +138,17 @@ struct Controller {
   /// For capacity.
   std::vector<Flow> flows;
 
+  [[nodiscard]] Settings settings() const {
+    return {period, stop_on_standby_loss, coupler_settings_of(io)};
+  }
+  /// The one that it was built with.
+  [[nodiscard]] Duration first_period() const {
+    return io.settings ? io.settings->first.period : period;
+  }
+  /// The longest that it may have while a deploy is under way.
+  [[nodiscard]] Duration longest_period() const {
+    return io.settings ? std::max(period, io.settings->former_period) : period;
+  }
   /// The share of a core that is taken by spending `cost` in each of its periods.
   [[nodiscard]] double share_of_core(Duration cost) const { return to_ms(cost) / to_ms(period); }
   /// That of the program alone. `cpu_of_copies` adds the protocol's.
@@ -270,7 +281,7 @@ Plant load_text(const std::filesystem::path& file, std::string_view text, const 
 /// What a controller is apart from its program, as a text for each aspect, by that aspect's name.
 using Build = std::map<std::string, std::string>;
 Build build_of(const Plant& plant, const Controller& controller);
-/// The aspects that cannot change while it runs, which are all but its couplers.
+/// What tells one run from a rebuilt one: all aspects but its couplers, with its first settings.
 Build lasting_build_of(const Plant& plant, const Controller& controller);
 /// The same for a host.
 Build build_of(const Plant& plant, const Host& host);
@@ -292,7 +303,12 @@ struct Loaded {
   std::shared_ptr<const Bytes> initial_image;
   /// Which couplers it drives, as IoMap::rewired.
   CouplerSet rewired = 0;
+  /// Null while the controller has had only its first.
+  std::shared_ptr<const Settings> settings;
 };
+
+/// For Loaded::settings.
+std::shared_ptr<const Settings> changed_settings_of(const IoMap& io);
 
 std::vector<st::InputEvents> input_events(const IoMap& io, CouplerSet couplers);
 

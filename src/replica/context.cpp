@@ -6,27 +6,38 @@
 namespace vplc::replica {
 namespace {
 
+/// Of a period, in each scan.
+constexpr double kStepOfLead = 0.01;
+
+Settings first_settings_of(const Spec& spec) {
+  if (spec.io.settings) return spec.io.settings->first;
+  return {spec.period, spec.stop_on_standby_loss, coupler_settings_of(spec.io)};
+}
+
 wire::Digest fingerprint_of(const Spec& spec) {
+  const Settings first = first_settings_of(spec);
   std::uint64_t digest = 0;
   const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
   const std::size_t founders = spec.past.founding != 0 ? spec.past.founders() : spec.seats.size();
-  mix(spec.period.count(), founders, spec.terms, spec.past.move);
+  mix(first.period.count(), founders, spec.terms, spec.past.move);
   for (const SegmentMap& segment : spec.io.segments) {
     const int count = count_bits(segment.couplers & spec.io.original());
     if (count > 0) mix(count);
   }
   for (const std::size_t index : Bits(spec.io.original())) {
     const CouplerMap& coupler = spec.io.couplers[index];
+    const CouplerSettings& settings = first.couplers[index];
     mix(coupler.inputs.offset, coupler.inputs.size, coupler.outputs.offset, coupler.outputs.size,
-        coupler.status_offset.value_or(UINT32_MAX), coupler.hold_inputs, coupler.substitute.size());
-    for (const std::uint8_t byte : coupler.substitute) mix(byte);
+        coupler.status_offset.value_or(UINT32_MAX), settings.hold_inputs,
+        settings.substitute.size());
+    for (const std::uint8_t byte : settings.substitute) mix(byte);
     for (const std::uint8_t byte : identity_of(spec.io, index, spec.period).as_written) mix(byte);
   }
   return {digest};
 }
 
 Edition first_edition(const Spec& spec) {
-  Edition edition = make_edition(spec.program, spec.initial_image, spec.rewired);
+  Edition edition = make_edition(spec.program, spec.initial_image, spec.rewired, spec.settings);
   edition.provenance.stopped_by = spec.stopped_by;
   return edition;
 }
@@ -43,19 +54,23 @@ Context::Context(Spec controller_spec, Services& lane_services)
       fingerprint(fingerprint_of(spec)),
       editions(wired(first_edition(spec))),
       levels(lane_services.config.newest_level),
-      services(lane_services) {
+      services(lane_services),
+      followed_(editions.newest().id),
+      first_settings_(first_settings_of(spec)),
+      settings_(editions.newest().settings) {
   levels.learn_of(spec.level);
   move_seats(spec.seats);
   follow_wiring();
+  put_in_force();
 }
 
 void Context::follow_wiring() {
   wiring_.clear();
   wiring_.reserve(spec.io.couplers.size());
-  numbering = numbering_of(spec.io, spec.period);
+  numbering = numbering_of(spec.io, first_settings_.period);
   identities_.clear();
   for (const CouplerMap& coupler : spec.io.couplers) {
-    identities_.push_back(identity_of(spec.io, wiring_.size(), spec.period));
+    identities_.push_back(identity_of(spec.io, wiring_.size(), first_settings_.period));
     wiring_.push_back({coupler.inputs, coupler.outputs, coupler.status_offset});
     outputs_end_ = std::max(outputs_end_, coupler.outputs.end());
   }
@@ -131,16 +146,51 @@ void Context::take_offer(const Request& offer) {
   if (offer.io) take_addresses(*offer.io);
   if (offer.io && offer.io->couplers.size() > spec.io.couplers.size()) {
     spec.io = *offer.io;
-    timing = timing_of(spec);
+    first_settings_.couplers = coupler_settings_of(as_built(spec.io));
     follow_wiring();
+    put_in_force();
   } else if (offer.io && offer.as_newest && spec.io.is_direct()) {
     for (std::size_t number = 0; number < offer.io->couplers.size(); ++number)
       spec.io.couplers[number].name = offer.io->couplers[number].name;
   }
   note_far_posts();
+  if (const std::optional<Tuning>& tuning = offer.offered.provenance.tuning) {
+    spec.standby_releases = tuning->standby_releases;
+    spec.ship_whole_image = tuning->ship_whole_image;
+    spec.suspicion = tuning->suspicion;
+    wanted_lead_ = tuning->lead;
+    timing = timing_of(spec);
+  }
   // One that names other couplers is from before the controller was rebuilt, so no copy runs it.
   if ((offer.offered.rewired & ~spec.io.all()) != 0) return;
   editions.add(wired(offer.offered), offer.as_newest);
+}
+
+bool Context::follow(const Edition& edition, std::uint32_t former_period_us) {
+  followed_ = edition.id;
+  if (edition.settings == settings_ && former_period_us == former_period_us_) return false;
+  settings_ = edition.settings;
+  former_period_us_ = former_period_us;
+  put_in_force();
+  return true;
+}
+
+void Context::put_in_force() {
+  const Settings& settings = settings_ ? *settings_ : first_settings_;
+  spec.period = settings.period;
+  spec.stop_on_standby_loss = settings.stop_on_standby_loss;
+  // The edition may be older than some of the couplers.
+  put_settings(spec.io, first_settings_);
+  put_settings(spec.io, settings);
+  timing = timing_of(spec);
+  if (!settings_ && !spec.io.settings) return;
+  const Duration least = pace() * (spec.io.is_direct() ? kDirectWatchdogPeriods : kWatchdogPeriods);
+  for (CouplerMap& coupler : spec.io.couplers) coupler.watchdog = std::max(coupler.watchdog, least);
+}
+
+void Context::step_lead() {
+  spec.lead = std::clamp(wanted_lead_, spec.lead - kStepOfLead, spec.lead + kStepOfLead);
+  timing = timing_of(spec);
 }
 
 void Context::move_seats(const std::vector<SeatPlace>& seats) {

@@ -177,6 +177,24 @@ class Context {
 
   /// Takes up another edition, and any new couplers or addresses that come with it.
   void take_offer(const Request& offer);
+  /// Whether the settings in force are those of that state.
+  [[nodiscard]] bool follows(const Ledger& ledger) const {
+    return ledger.edition == followed_ && ledger.former_period_us == former_period_us_;
+  }
+  /// Puts those of an edition in force. False if that changes none.
+  bool follow(const Edition& edition, std::uint32_t former_period_us = 0);
+  [[nodiscard]] const Settings& settings_of(const Edition& edition) const {
+    return edition.settings ? *edition.settings : first_settings_;
+  }
+  /// What watchdogs and leases allow for: the period, or a longer one that it has just had.
+  [[nodiscard]] Duration pace() const {
+    return std::max<Duration>(spec.period, std::chrono::microseconds(former_period_us_));
+  }
+  /// Call for each scan that the seat holds. A new lead comes by steps, so that no output is late.
+  void approach_lead() {
+    if (spec.lead != wanted_lead_) [[unlikely]]
+      step_lead();
+  }
   /// Takes up another layout, in which this seat has the same number.
   void move_seats(const std::vector<SeatPlace>& seats);
   void swap_past(Past& past);
@@ -186,10 +204,10 @@ class Context {
   void note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys = {});
   void outline(Outline& lines, bool owns) const;
 
-  /// Only `take_offer` and `move_seats` change these two.
+  /// Only `take_offer`, `follow`, `approach_lead` and `move_seats` change these two.
   Spec spec;
   Timing timing;
-  /// Covers what two copies must agree on besides the edition: the period and the original wiring.
+  /// Covers what two copies must agree on besides the edition: the first settings and wiring.
   const wire::Digest fingerprint;
   Editions editions;
   Levels levels;
@@ -207,6 +225,8 @@ class Context {
  private:
   [[nodiscard]] Edition wired(Edition edition) const;
   void follow_wiring();
+  void put_in_force();
+  void step_lead();
   void note_far_posts();
   [[nodiscard]] bool has_group() const { return spec.multicast && spec.io.segments.size() > 1; }
   void hail(Cycle cycle, std::uint64_t driven_posts);
@@ -226,6 +246,9 @@ class Context {
   }
   void take_addresses(const IoMap& io);
 
+  std::uint64_t followed_ = 0;
+  std::uint32_t former_period_us_ = 0;
+  double wanted_lead_ = spec.lead;
   std::size_t wanted_standbys_ = 0;
   std::array<Outbox::ChannelIndex, kMaxSeats> seat_channels_{};
   std::vector<Outbox::ChannelIndex> segment_channels_;
@@ -239,6 +262,9 @@ class Context {
   std::array<Outbox::ChannelIndex, wire::kMostGroups> group_channels_{};
   Audience audience_;
   wire::Membership membership_;
+  Settings first_settings_;
+  /// Those of the `followed_` edition, unless they are the first.
+  std::shared_ptr<const Settings> settings_;
 };
 
 }  // namespace vplc::replica

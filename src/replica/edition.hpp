@@ -6,9 +6,18 @@
 
 #include "base/coupler_set.hpp"
 #include "base/level.hpp"
+#include "base/settings.hpp"
 #include "st/carry_plan.hpp"
 
 namespace vplc::replica {
+
+/// As in Spec. Copies need not agree on these, so each seat takes them up when its host does.
+struct Tuning {
+  bool standby_releases = true;
+  bool ship_whole_image = false;
+  double suspicion = 0;
+  double lead = 0;
+};
 
 /// Where a program stands among the plant's revisions. All are 0 for one that comes from files.
 struct Provenance {
@@ -26,15 +35,19 @@ struct Provenance {
   std::optional<bool> restarts_unasked;
   /// The plant's, as of that revision.
   Level level = Level::k0_7;
+  std::optional<Tuning> tuning;
 };
 
-/// A program with the initial values of one controller, and the couplers that it drives.
+/// A program with the initial values of one controller, the couplers that it drives, and its
+/// settings.
 struct Edition {
   std::shared_ptr<const st::Program> program;
   std::shared_ptr<const Bytes> initial_image;
   /// As IoMap::rewired.
   CouplerSet rewired = 0;
-  /// Covers all three, and is never 0.
+  /// Null for those that the controller was built with.
+  std::shared_ptr<const Settings> settings;
+  /// Covers all four, and is never 0.
   std::uint64_t id = 0;
   bool reads_calendar = false;
   /// What `rewired` comes to, as voters and as their posts. The seat that takes it fills these in.
@@ -50,7 +63,8 @@ struct Edition {
 };
 
 Edition make_edition(std::shared_ptr<const st::Program> program,
-                     std::shared_ptr<const Bytes> initial_image, CouplerSet rewired = 0);
+                     std::shared_ptr<const Bytes> initial_image, CouplerSet rewired = 0,
+                     std::shared_ptr<const Settings> settings = nullptr);
 
 /// Never empty.
 class Editions {

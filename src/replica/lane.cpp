@@ -23,7 +23,6 @@ Lane::~Lane() = default;
 
 void Lane::add(Spec spec, const OnDisk& on_disk) {
   const Entry entry{spec.id, static_cast<std::uint32_t>(seats_.size())};
-  shortest_period_ = std::min(shortest_period_, spec.period);
   services_->spare_effort.allow_for(spec.io.segments.size());
   replays_.resize(replays_.size() + spec.io.segments.size() / 4 + 1);
   by_controller_.insert(std::ranges::upper_bound(by_controller_, spec.id, {}, &Entry::controller),
@@ -47,6 +46,10 @@ void Lane::note_turn(std::size_t index) {
   stirred_[index] = 1;
   earliest_.reset();
   Habit& habit = habits_[index];
+  if (const Duration period = seats_[index]->period(); period != habit.period) [[unlikely]] {
+    habit.period = period;
+    shortest_period_ = std::ranges::min_element(habits_, {}, &Habit::period)->period;
+  }
   if (habit.turns_left-- > 0) return;
   habit.turns_left = kTurnsPerOutline;
   seats_[index]->outline(habit.lines);

@@ -96,7 +96,7 @@ class Lane {
   void rekey(const KeyRing& ring);
 
   [[nodiscard]] wire::Door& door() { return door_; }
-  /// Of the seats that it has had.
+  /// Of its seats.
   [[nodiscard]] Duration shortest_period() const { return shortest_period_; }
   /// Votes are on their way, or a new primary has its first scan to make.
   [[nodiscard]] bool is_taking_over(Instant now) const;
@@ -126,6 +126,7 @@ class Lane {
   /// What a seat touched when it was last asked.
   struct Habit {
     std::uint32_t turns_left = 0;
+    Duration period{};
     Outline lines;
   };
 

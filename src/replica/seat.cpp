@@ -630,6 +630,10 @@ Instant Seat::deadline() const {
 void Seat::submit(Request& request) {
   if (request.kind == Request::Kind::offer) {
     context_.take_offer(request);
+    if (!copy_ && context_.follow(context_.editions.newest()) && devices_) {
+      devices_->reserve();
+      devices_->follow_settings();
+    }
     storage_.keep_hold();
     if (copy_) copy_->reserve();
     if (devices_) devices_->reserve();

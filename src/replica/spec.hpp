@@ -48,12 +48,14 @@ using Senders = std::map<std::uint32_t, Sender>;
 
 struct Spec {
   std::uint32_t id = 0;
+  /// In a Context, this and the other Settings are those in force, and change between scans.
   Duration period{};
   Duration phase{};
   /// The seat's first edition. Request::Kind::offer adds others.
   std::shared_ptr<const st::Program> program;
   std::shared_ptr<const Bytes> initial_image;
   CouplerSet rewired = 0;
+  std::shared_ptr<const Settings> settings;
   /// Has the couplers of all its editions.
   IoMap io;
   Key coupler_key{};

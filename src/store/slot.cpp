@@ -32,9 +32,11 @@ bool has_run(const replica::Ledger& ledger, const replica::Edition& edition) {
 }  // namespace
 
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
-           std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired)
+           std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired,
+           std::shared_ptr<const Settings> settings)
     : controller_(controller),
-      editions_(replica::make_edition(std::move(program), std::move(initial_image), rewired)),
+      editions_(replica::make_edition(std::move(program), std::move(initial_image), rewired,
+                                      std::move(settings))),
       prepared_(editions_),
       program_(editions_.newest().program.get()) {
   const st::Program& present = *program_;

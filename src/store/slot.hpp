@@ -16,7 +16,8 @@ class Slot {
   /// Takes up what `log` holds for the controller, and plans the present program's warm restarts.
   /// `rewired` is that edition's.
   Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
-       std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired = 0);
+       std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired = 0,
+       std::shared_ptr<const Settings> settings = nullptr);
 
   [[nodiscard]] std::uint32_t controller() const { return controller_; }
   [[nodiscard]] const replica::OnDisk& on_disk() const { return on_disk_; }

@@ -103,6 +103,15 @@ struct Origin {
   std::uint64_t halt = 0;
   static constexpr std::uint64_t kRehearsed = 1U << 30;
   static constexpr std::uint64_t kDiffers = 1U << 29;
+  /// Unless 0, the period that its scans may have. Only a sender whose settings change says it.
+  /// On the wire it is the upper half of `halt`.
+  std::uint32_t period_us = 0;
+
+  void pack() { halt |= std::uint64_t{period_us} << 32; }
+  void unpack() {
+    period_us = halt >> 32;
+    halt &= UINT32_MAX;
+  }
 
   static void fields(auto& m, auto& io) { io(m.scan, m.run_began, m.began, m.halt); }
 };

@@ -252,12 +252,10 @@ TEST_F(Reshape, ARevisionInTheSecondFormatHasNoOrderOfItsOwn) {
   EXPECT_THAT(decode_revision(encode(revision)).placements.at("line").order, ElementsAre(2, 0, 1));
 }
 
-TEST_F(Reshape, TheTuningAndTheFirstHostBeyondLoopbackNeedAStop) {
-  for (const char* addition :
-       {"[[host]]\nname = 'z'\naddress = '192.0.2.1:1'\n", "[tuning]\nsuspicion = 1\n"}) {
-    begin(describe("abc", 1));
-    EXPECT_EQ(change_to(addition + describe("abc", 1)).need_stop.size(), 1) << addition;
-  }
+TEST_F(Reshape, TheFirstHostBeyondLoopbackNeedsAStop) {
+  begin(describe("abc", 1));
+  const std::string addition = "[[host]]\nname = 'z'\naddress = '192.0.2.1:1'\n";
+  EXPECT_EQ(change_to(addition + describe("abc", 1)).need_stop.size(), 1);
 }
 
 TEST_F(FixedSeats, WhatWouldBreakAMajorityOrRenumberSeatsEndsTheRun) {

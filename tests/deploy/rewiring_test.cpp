@@ -37,7 +37,9 @@ class Rewire : public testing::Test {
     revision_.description = describe(segments, period);
     plant::Plant next = read_beside(plant_, revision_.description, plant::every_controller);
     const bool keeps_period = next.controllers[0].period == plant_.controllers[0].period;
-    Reshaping change = reshape(plant_, revision_.placements, next, {}, cabinets_);
+    Cabinets cabinets = cabinets_;
+    if (!keeps_period) cabinets.halted = {"line"};
+    Reshaping change = reshape(plant_, revision_.placements, next, {}, cabinets);
     change.settle(revision_);
     plant_ = plant_of(decode_revision(encode(revision_)), plant_, plant::every_controller);
     EXPECT_EQ(io(), next.controllers[0].io);

@@ -29,7 +29,8 @@ client::Reply change_program(SeatVisit& visit) {
     client::Reply reply =
         plan_change(visit.backend(), visit.controller(), revision, visit.loaded(), *request);
     if (!reply.done()) return reply;
-    request->deadline = visit.deadline() + client::kPeriodsToRewire * visit.controller().period;
+    request->deadline =
+        visit.deadline() + client::kPeriodsToRewire * visit.controller().longest_period();
     reply = visit.perform(request);
     // Or the caller's next call could still look for its tags in the old program.
     if (reply.done()) visit.await_seat([&] { return visit.seat().cycle >= reply.scan.cycle; });

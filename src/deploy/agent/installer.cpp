@@ -532,11 +532,12 @@ void Installer::reshape(const Revision& revision) {
     dismissed_ = true;
     throw std::runtime_error(fmt::format("revision {} removes this host", revision.number));
   }
-  const auto build_in = [&](const plant::Plant& plant) {
-    return plant::build_of(plant, plant.hosts[plant.host_index(host_name_)]);
+  const auto address_in = [&](const plant::Plant& plant) {
+    return plant.hosts[plant.host_index(host_name_)].address;
   };
-  if (build_in(*next) != build_in(*plant())) {
-    throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
+  if (address_in(*next) != address_in(*plant())) {
+    throw std::runtime_error(
+        fmt::format("revision {} needs it to restart, at another address", revision.number));
   }
   require_values_kept(revision, *next);
   std::map<std::string, LeftSeat> untaken = leave_seats(revision, next);
@@ -842,10 +843,12 @@ std::map<std::string, Target> Installer::targets_in(const Revision& revision) co
         targets[controller.name] = {.consent = revision.consent_for(controller.name),
                                     .sources = sources->second,
                                     .period = controller.period,
+                                    .changes = now->tuning.changes,
                                     .input_events = sources->second.input_events(controller)};
     const auto had = targets_.find(controller.name);
     if (had != targets_.end() && had->second.sources == target.sources &&
-        had->second.period == target.period && had->second.input_events == target.input_events) {
+        had->second.period == target.period && had->second.changes == target.changes &&
+        had->second.input_events == target.input_events) {
       target.loaded = had->second.loaded;
       target.edition = had->second.edition;
     } else {
@@ -874,7 +877,8 @@ void Installer::install(const Revision& revision, bool newest) {
                   .reseated_in = mark_of(name, revision.reseated_in),
                   .released = couplers_among(revision.released, *now, name),
                   .restarts_unasked = restarts_unasked(*now, name),
-                  .level = revision.level});
+                  .level = revision.level,
+                  .tuning = host::tuning_of(*now)});
   }
   const std::scoped_lock lock(mutex_);
   if (newest)

@@ -25,6 +25,7 @@ struct Target {
   /// What `loaded` was made from.
   Sources sources;
   Duration period{};
+  plant::ChangeDetection changes{};
   std::vector<st::InputEvents> input_events;
   /// The id of `loaded`.
   std::uint64_t edition = 0;

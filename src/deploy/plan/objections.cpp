@@ -148,6 +148,20 @@ class Objections {
     lines.insert(plant_.hosts[host].name + " is in service. Empty it first, with `vplc drain`");
   }
 
+  /// Of one that does not answer, only the primaries can tell.
+  void require_no_copies_on(std::uint32_t host) {
+    if (status_.hosts[host] && !status_.hosts[host]->vacated) return require_drained(host);
+    for (const std::uint32_t index : plant_.all_controllers()) {
+      const client::ControllerStatus& seen = status_.controllers[index];
+      if (seen.primary == host || std::ranges::count(seen.members, host) > 0)
+        return require_drained(host);
+      if (status_.hosts[host] || seen.primary || !plant_.controllers[index].seat_of(host)) continue;
+      lines.insert(fmt::format("{} does not answer, and may be running {}. Start it, and drain it",
+                               plant_.hosts[host].name, plant_.controllers[index].name));
+      return;
+    }
+  }
+
   std::set<std::string> lines;
 
  private:
@@ -184,6 +198,8 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
     const std::uint32_t host = from.host_index(name);
     if (status.hosts[host] && !status.hosts[host]->vacated) objections.require_drained(host);
   }
+  for (const std::string& name : change.altered_hosts)
+    objections.require_no_copies_on(from.host_index(name));
   for (const plant::Controller& controller : to.controllers) {
     if (controller.restarts_unasked) objections.require_not_lost(controller);
     if (change.changes_seats_live || !plant::is_unseated_by_one_death(to, controller)) continue;

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
-#include "deploy/plan/rewiring.hpp"
+#include "deploy/plan/new_settings.hpp"
 #include "deploy/plan/seating.hpp"
 #include "deploy/revision/layout.hpp"
 #include "plant/keys/certificate.hpp"
@@ -47,12 +48,15 @@ class Planner {
         to_(to),
         resizing_(resizing),
         new_places_(cabinets.new_places),
+        halted_(cabinets.halted),
         old_controllers_(by_name(from.controllers)),
         hosts_(by_name(to.hosts)),
         plan_{.placements = placements, .former_maps = cabinets.former_maps} {
     plan_.changes_seats_live = std::min(from.level, to.level) >= Level::k0_8;
     for (const plant::Controller& controller : from.controllers) {
-      class_of_[controller.period] = controller.period_class;
+      // One that has changed its period while it ran has kept its class.
+      if (controller.period == controller.first_period())
+        class_of_[controller.period] = controller.period_class;
       for (const std::uint32_t host : controller.seats) ++seats_held_[from.hosts[host].name];
     }
   }
@@ -94,7 +98,17 @@ class Planner {
       }
       for (const std::string& aspect :
            differences(plant::build_of(from_, *old_hosts.at(name)), plant::build_of(to_, *host))) {
-        need_stop(aspect == "tuning" ? "the tuning" : fmt::format("the {} of {}", aspect, name));
+        const std::string what =
+            aspect == "tuning" ? "the tuning" : fmt::format("the {} of {}", aspect, name);
+        if (to_.level < Level::k0_8) {
+          need_stop(what);
+        } else if (aspect != "tuning") {
+          if (!has(plan_.altered_hosts, name)) plan_.altered_hosts.push_back(name);
+          plan_.text += fmt::format("~ {}{}\n", what,
+                                    aspect == "address" ? ", from when it next starts" : "");
+        } else if (!std::exchange(is_retuned_, true)) {
+          plan_.text += "~ the tuning\n";
+        }
       }
     }
   }
@@ -184,7 +198,9 @@ class Planner {
   Placement timed(const plant::Controller& controller, Placement next, const Placement& fresh) {
     const auto old = old_controllers_.find(controller.name);
     next.pinned = fresh.pinned;
-    if (old != old_controllers_.end() && old->second->period == controller.period) return next;
+    if (old != old_controllers_.end() &&
+        (old->second->period == controller.period || takes_settings_live(*old->second, controller)))
+      return next;
     next.period_class = fresh.period_class;
     next.phase_ns = fresh.phase_ns;
     return next;
@@ -262,10 +278,7 @@ class Planner {
   [[nodiscard]] bool may_resize(const plant::Controller& controller, const Placement& next) const {
     if (!resizing_.stopped.contains(controller.name)) return false;
     const plant::Controller& old = *old_controllers_.at(controller.name);
-    if (resizing_.always ||
-        plant::lasting_build_of(from_, old) != plant::lasting_build_of(to_, controller)) {
-      return true;
-    }
+    if (resizing_.always || !lasting_changes(old, controller).empty()) return true;
     plant::Controller unresized = controller;
     put(next, to_, unresized);
     return plant::is_unseated_by_one_death(to_, unresized) &&
@@ -412,10 +425,50 @@ class Planner {
     if (gained != 0) plan_.new_couplers[controller.name] = gained;
   }
 
+  /// One that is halted begins a new run with other settings, and so gets the threads for its
+  /// period, and new connections. Hosts tell that run by first settings that differ.
+  [[nodiscard]] bool takes_settings_live(const plant::Controller& old,
+                                         const plant::Controller& next) const {
+    if (to_.level < Level::k0_8) return false;
+    if (!halted_.contains(next.name)) return true;
+    const Rewiring live = rewire_with_settings(old, next);
+    if (!live.obstacle.empty()) return false;
+    const std::optional<SettingsHistory>& history = live.io.settings;
+    return !history || history->present == history->first ||
+           (next.period == old.period && next.stop_on_standby_loss == old.stop_on_standby_loss &&
+            !changes_a_coupler(old.io, live.io));
+  }
+
+  /// The aspects that end its run, apart from its couplers and seats.
+  [[nodiscard]] Names lasting_changes(const plant::Controller& old,
+                                      const plant::Controller& next) const {
+    plant::Controller outline{.period = next.period,
+                              .standbys = next.standbys,
+                              .stop_on_standby_loss = next.stop_on_standby_loss,
+                              .field = next.field,
+                              .model = next.model};
+    if (takes_settings_live(old, next)) {
+      outline.io.settings = old.io.settings;
+      outline.period = old.period;
+      outline.stop_on_standby_loss = old.stop_on_standby_loss;
+    }
+    return differences(plant::lasting_build_of(from_, old), plant::lasting_build_of(to_, outline));
+  }
+
+  [[nodiscard]] Rewiring rewiring_of(const plant::Controller& old,
+                                     const plant::Controller& next) const {
+    if (old.io == next.io && old.period == next.period &&
+        old.stop_on_standby_loss == next.stop_on_standby_loss) {
+      return {old.io};
+    }
+    if (takes_settings_live(old, next)) return rewire_with_settings(old, next);
+    const plant::Controller built{.name = old.name, .io = as_built(old.io), .model = old.model};
+    return built.io == next.io ? Rewiring{built.io} : rewire(built, next.io);
+  }
+
   void compare_builds(const plant::Controller& old, plant::Controller& controller) {
-    Rewiring rewiring = old.io == controller.io ? Rewiring{old.io} : rewire(old, controller.io);
-    Names aspects =
-        differences(plant::lasting_build_of(from_, old), plant::lasting_build_of(to_, controller));
+    Rewiring rewiring = rewiring_of(old, controller);
+    Names aspects = lasting_changes(old, controller);
     if (has(plan_.resized, controller.name)) {
       if (aspects.empty() && rewiring.obstacle.empty()) plan_.only_resized.insert(controller.name);
       aspects.emplace_back("number of seats");
@@ -436,7 +489,7 @@ class Planner {
       return;
     }
     const bool only_couplers = aspects.empty();
-    if (rewiring.io != old.io) aspects.insert(aspects.begin(), "couplers");
+    if (as_built(rewiring.io) != as_built(old.io)) aspects.insert(aspects.begin(), "couplers");
     plan_.rebuilt.push_back(controller.name);
     plan_.text +=
         fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
@@ -471,6 +524,7 @@ class Planner {
   plant::Plant& to_;
   const Resizing& resizing_;
   const bool new_places_;
+  const std::set<std::string>& halted_;
   std::map<std::string, const plant::Controller*> old_controllers_;
   std::map<std::string, const plant::Host*> hosts_;
   std::map<Duration, std::uint32_t> class_of_;
@@ -481,6 +535,7 @@ class Planner {
   std::map<std::string, std::size_t> seats_lost_;
   std::map<std::string, std::size_t> seats_gained_;
   bool reopens_ = false;
+  bool is_retuned_ = false;
   Reshaping plan_;
 };
 

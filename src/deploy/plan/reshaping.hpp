@@ -12,6 +12,8 @@ struct Reshaping {
   std::string text;
   std::vector<std::string> added_hosts;
   std::vector<std::string> removed_hosts;
+  /// Another address or number of cores gives their seats other lanes, so they must have no copy.
+  std::vector<std::string> altered_hosts;
   std::vector<std::string> added;
   std::vector<std::string> removed;
   /// Added again, so its hosts may still have its values.
@@ -60,6 +62,8 @@ struct Cabinets {
   Maps former_maps;
   /// A controller that begins a new run numbers its couplers by the description.
   bool new_places = false;
+  /// The controllers that begin a new run if their settings change, since they stand still.
+  std::set<std::string> halted;
 };
 
 /// `placements` are those of `from`'s revision. `to` comes placed as if it had no past, and is left

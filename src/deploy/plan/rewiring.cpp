@@ -9,11 +9,11 @@ namespace vplc::deploy {
 namespace {
 
 /// All that makes a coupler the one that it is, within its segment.
-std::pair<CouplerMap, std::optional<DeviceMap>> settings_of(const IoMap& io, std::size_t number) {
-  std::pair<CouplerMap, std::optional<DeviceMap>> settings{io.couplers[number], std::nullopt};
-  settings.first.name.clear();
-  if (const DeviceMap* device = io.device_of(number)) settings.second.emplace(*device).coupler = 0;
-  return settings;
+std::pair<CouplerMap, std::optional<DeviceMap>> makeup_of(const IoMap& io, std::size_t number) {
+  std::pair<CouplerMap, std::optional<DeviceMap>> makeup{io.couplers[number], std::nullopt};
+  makeup.first.name.clear();
+  if (const DeviceMap* device = io.device_of(number)) makeup.second.emplace(*device).coupler = 0;
+  return makeup;
 }
 
 SegmentMap& segment_at(IoMap& io, const NamedAddress& address) {
@@ -41,7 +41,7 @@ bool uses_name_of(const IoMap& io, const CouplerMap& coupler) {
 bool is_unchanged(const IoMap& old, std::size_t number, const IoMap& described, std::size_t index) {
   const CouplerMap& was = old.couplers[number];
   const CouplerMap& is = described.couplers[index];
-  return settings_of(old, number) == settings_of(described, index) &&
+  return makeup_of(old, number) == makeup_of(described, index) &&
          (was.name == is.name || !(uses_name_of(described, was) || uses_name_of(old, is)));
 }
 
@@ -62,7 +62,7 @@ bool take_up(IoMap& io, const IoMap& old, const IoMap& described, std::size_t in
   const std::size_t number = io.couplers.size();
   if (number == numbers_for(described)) return false;
   io.couplers.push_back(described.couplers[index]);
-  if (const auto device = settings_of(described, index).second)
+  if (const auto device = makeup_of(described, index).second)
     io.devices.emplace_back(*device).coupler = number;
   neighbours |= only(number);
   io.added |= only(number);
@@ -82,6 +82,15 @@ std::string obstacle_to(const plant::Controller& running, const IoMap& io) {
                                (old->enip || io.is_direct() || old->setup != next->setup) &&
                                old->is_same_unit(*next);
       if (io.couplers[come].name != running.io.couplers[gone].name && !would_clash) continue;
+      if (old != nullptr && next != nullptr && old->enip && next->enip &&
+          (old->enip->rpi != next->enip->rpi || old->enip->timeout() != next->enip->timeout())) {
+        return fmt::format(
+            "the adapter {} would need a new connection, which drops its outputs. To keep the one "
+            "that it has, give it an `rpi` of {}, and a `watchdog` that with two periods comes to "
+            "over {} and at most {}",
+            io.couplers[come].name, format_duration(old->enip->rpi),
+            format_duration(old->enip->timeout() / 2), format_duration(old->enip->timeout()));
+      }
       return fmt::format(
           "coupler {} gets other settings or addresses. To keep it as it is, give it `name`, "
           "`inputs_at`, `outputs_at` and any `status_at`. To change it, remove it in one deploy "

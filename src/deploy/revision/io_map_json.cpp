@@ -105,6 +105,9 @@ static void from_json(const Json& nlohmann_json_j, DeviceMap& nlohmann_json_t) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IoMap, couplers, segments, devices, added, removed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CouplerSettings, watchdog, poll, substitute, hold_inputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, period, stop_on_standby_loss, couplers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SettingsHistory, first, present, former_period)
 
 namespace deploy {
 namespace {
@@ -123,6 +126,13 @@ std::size_t bytes_of(const std::vector<ModbusBlock>& blocks) {
   std::size_t bytes = 0;
   for (const ModbusBlock& block : blocks) bytes += block.bytes();
   return bytes;
+}
+
+bool has_sound_history(const IoMap& io) {
+  if (!io.settings) return true;
+  const auto& [first, present, former_period] = *io.settings;
+  return std::min({first.period, present.period, former_period}) > Duration() &&
+         first.couplers.size() == io.couplers.size() && present.couplers == coupler_settings_of(io);
 }
 
 /// As far as hosts and fields rely on it for the sizes of their buffers.
@@ -150,7 +160,8 @@ bool is_sound(const IoMap& io) {
     return bytes_of(device.reads) == io.couplers[device.coupler].inputs.size &&
            bytes_of(device.writes) == io.couplers[device.coupler].outputs.size;
   };
-  return unplaced == 0 && io.in_use() != 0 && ((io.added | io.removed) & ~io.all()) == 0 &&
+  return unplaced == 0 && (io.in_use() != 0 || (io.settings && io.couplers.empty())) &&
+         has_sound_history(io) && ((io.added | io.removed) & ~io.all()) == 0 &&
          std::ranges::all_of(io.couplers, [](const CouplerMap& each) { return is_sound(each); }) &&
          std::ranges::all_of(io.devices, fits);
 }
@@ -158,11 +169,14 @@ bool is_sound(const IoMap& io) {
 }  // namespace
 
 Json json_of(const IoMap& io) {
-  return io;
+  Json json = io;
+  if (io.settings) json["settings"] = *io.settings;
+  return json;
 }
 
 IoMap io_map_of(const Json& json) {
   IoMap io = json.get<IoMap>();
+  if (json.contains("settings")) io.settings = json.at("settings").get<SettingsHistory>();
   if (!is_sound(io)) throw std::runtime_error("its map of couplers is damaged");
   return io;
 }

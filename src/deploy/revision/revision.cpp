@@ -323,11 +323,14 @@ std::map<std::string, Compiled> compile_with(
   for (const std::uint32_t index : indexes) {
     const plant::Controller& controller = plant.controllers[index];
     if (!revision.controllers.contains(controller.name)) continue;
+    // The controller may be that of a later revision, with another period.
+    const std::optional<IoMap>& io = revision.controllers.at(controller.name).io;
     // `apply` gives it the rest of what a program is made from.
-    part.controllers.push_back({.name = controller.name,
-                                .period = controller.period,
-                                .source_line = controller.source_line,
-                                .links = controller.links});
+    part.controllers.push_back(
+        {.name = controller.name,
+         .period = io && io->settings ? io->settings->present.period : controller.first_period(),
+         .source_line = controller.source_line,
+         .links = controller.links});
     part.controllers.back().input_events =
         revision.controllers.at(controller.name).input_events(controller);
   }
@@ -546,6 +549,7 @@ std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Re
   for (auto& [name, loaded] : programs) {
     const std::optional<IoMap>& io = revision.controllers.at(name).io;
     loaded.rewired = io ? io->rewired() : 0;
+    loaded.settings = io ? plant::changed_settings_of(*io) : nullptr;
   }
   return programs;
 }

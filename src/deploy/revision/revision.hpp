@@ -10,7 +10,7 @@
 
 namespace vplc::deploy {
 
-/// All that one controller's edition is made from, apart from its period.
+/// All that one controller's edition is made from, apart from its first settings.
 struct Sources {
   /// The name of each file without its folder, and the digest of its text.
   std::vector<std::pair<std::string, std::string>> files;
@@ -20,7 +20,7 @@ struct Sources {
   st::Dialect dialect{.rules = Level::k0_7};
   std::vector<std::pair<std::string, std::string>> initial_values;
   /// Its couplers, if changes to the running controller have numbered them otherwise than the
-  /// description does.
+  /// description does, or have changed any Settings.
   std::optional<IoMap> io;
   plant::Links links;
 

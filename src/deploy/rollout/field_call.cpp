@@ -82,12 +82,20 @@ void FieldCall::require(const Revision& revision, DevicesByField devices) const 
   });
 }
 
-void FieldCall::await(const Revision& revision, const std::set<std::string>& fields) const try {
+std::set<std::string> FieldCall::await(const Revision& revision,
+                                       std::set<std::string> fields) const {
   Signs asked;
   for (const std::string& field : fields) asked.insert(sign_of_progress(field, revision));
-  wait_until([&] { return shown_of(plant_, asked) == asked; }, kTimeToTakeUp);
-} catch (const std::runtime_error&) {
-  // The deploy is in effect all the same.
+  Signs shown;
+  try {
+    wait_until([&] { return (shown = shown_of(plant_, asked)) == asked; }, kTimeToTakeUp);
+  } catch (const std::runtime_error&) {
+    // The deploy is in effect all the same.
+  }
+  std::erase_if(fields, [&](const std::string& field) {
+    return shown.contains(sign_of_progress(field, revision));
+  });
+  return fields;
 }
 
 }  // namespace vplc::deploy

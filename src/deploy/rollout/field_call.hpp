@@ -20,7 +20,9 @@ class FieldCall {
   /// Waits for some seconds until none is, and otherwise throws std::runtime_error.
   void require(const Revision& revision, DevicesByField devices) const;
   /// Gives these fields a moment to take the revision up.
-  void await(const Revision& revision, const std::set<std::string>& fields) const;
+  /// Returns those that have not.
+  [[nodiscard]] std::set<std::string> await(const Revision& revision,
+                                            std::set<std::string> fields) const;
   /// The user says so, or the field's addresses are this machine's and its kernel shows it.
   [[nodiscard]] bool is_off(const std::string& field) const;
 

@@ -12,6 +12,7 @@
 #include "deploy/archive/watch.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
+#include "deploy/plan/new_settings.hpp"
 #include "deploy/plan/relinking.hpp"
 #include "deploy/plan/seat_count.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -250,7 +251,8 @@ void Proposal::find_what_runs() {
 
 void Proposal::plan_change() {
   recall_removed(before, rollout->holdings(), after, running);
-  Cabinets cabinets{running.former_maps, options.new_places};
+  Cabinets cabinets{running.former_maps, options.new_places,
+                    halted_in(before, rollout->settled_status())};
   // Earlier releases kept a removed controller's map only in the revision that had it.
   for (const auto& [name, io] : wanted.maps()) {
     if (!before.has_controller(plant::controller_id(name))) cabinets.former_maps.emplace(name, io);

@@ -6,6 +6,7 @@
 #include "deploy/archive/field_signs.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/plan/lost_seats.hpp"
+#include "deploy/plan/new_settings.hpp"
 #include "deploy/plan/objections.hpp"
 #include "deploy/plan/overload.hpp"
 #include "deploy/plan/preview.hpp"
@@ -126,6 +127,29 @@ void warn_of_earlier_fields(const Proposal& proposal) try {
              fmt::join(fields_of_unknown_release(proposal.before), ", "));
 }
 
+/// Only a `vplc field` of this release lengthens its watchdogs at a primary's word.
+void require_patient_couplers(const Proposal& proposal) {
+  const plant::Plant& before = proposal.before;
+  std::optional<std::set<std::string>> unknown;
+  for (const plant::Controller& next : proposal.after.controllers) {
+    if (!next.io.settings) continue;
+    const std::uint32_t index = before.controller_index(next.name);
+    const plant::Controller& old = before.controllers[index];
+    const std::optional<std::size_t> coupler = impatient_coupler(old, next);
+    if (!coupler || !proposal.rollout->status().controllers[index].primary) continue;
+    if (!unknown) unknown = fields_of_unknown_release(before);
+    const std::string& field = before.fields[old.field].name;
+    if (!unknown->contains(field)) continue;
+    throw std::runtime_error(fmt::format(
+        "nothing was changed: {}/{} has a watchdog of {}, and would trip at a period of {}. If it "
+        "is another maker's, first set it to {} or more, and deploy that as its `watchdog`. "
+        "Otherwise see that the field '{}' runs this release, and reaches the revisions",
+        old.name, old.io.couplers[*coupler].name,
+        format_duration(old.io.couplers[*coupler].watchdog), format_duration(next.period),
+        format_duration(kWatchdogPeriods * next.period), field));
+  }
+}
+
 }  // namespace
 
 bool review(Proposal& proposal) {
@@ -161,6 +185,7 @@ bool review(Proposal& proposal) {
   std::fflush(stdout);
   require_safety(proposal, proposal.balanced(), proposal.rollout->settled_status(),
                  running.number > 0);
+  require_patient_couplers(proposal);
   if (!change.displaced.empty()) {
     throw std::runtime_error(fmt::format(
         "nothing was changed: the gaps of removed couplers leave those of {} no room to keep their "
@@ -194,6 +219,8 @@ void require_safety(const Proposal& proposal, const plant::Plant& after,
   if (is_silent(status) || !change.need_stop.empty()) {
     require_seats_kept(proposal);
     advice = "\nOnce every host is stopped, add --stopped";
+    if (after.level < Level::k0_8 && !change.need_stop.empty())
+      advice += ". After `vplc upgrade --commit`, most such changes need no stop";
   } else if (!recorded && change.removed.size() + change.removed_hosts.size() > 0) {
     advice =
         "\nUntil the first deploy, commands know only what the file has, so do that before the "

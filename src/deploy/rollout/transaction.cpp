@@ -11,6 +11,7 @@
 #include "deploy/folder/news.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
+#include "deploy/plan/new_settings.hpp"
 #include "deploy/revision/ancestry.hpp"
 #include "deploy/rollout/field_call.hpp"
 #include "deploy/rollout/fresh_faults.hpp"
@@ -233,6 +234,7 @@ class Transaction {
     roll_out();
     count_changed(status);
     await_fields();
+    warn_of_unconfirmed_settings();
     changed_at_ = os::now();
     plant::remove_other_keys(proposal_.after,
                              [&] { return archive_.newest() == outcome_.revision; });
@@ -280,7 +282,25 @@ class Transaction {
           std::ranges::any_of(controller.io.couplers, &CouplerMap::stay_safe))
         fields.insert(after.fields[controller.field].name);
     }
-    if (!options_.stopped && !fields.empty()) fields_.await(last_recorded_, fields);
+    if (!options_.stopped && !fields.empty()) std::ignore = fields_.await(last_recorded_, fields);
+  }
+
+  /// A field gets a coupler's `watchdog` and `poll` from the revision, and not from the hosts.
+  void warn_of_unconfirmed_settings() const {
+    const plant::Plant& before = proposal_.before;
+    std::set<std::string> fields;
+    for (const plant::Controller& next : proposal_.after.controllers) {
+      if (next.io.settings && !next.io.segments.empty() &&
+          changes_a_coupler(before.controllers[before.controller_index(next.name)].io, next.io))
+        fields.insert(proposal_.after.fields[next.field].name);
+    }
+    if (options_.stopped || fields.empty()) return;
+    for (const std::string& field : fields_.await(last_recorded_, fields)) {
+      fmt::print(stderr,
+                 "warning: the field '{}' has not confirmed this revision, so its couplers may "
+                 "keep their old `watchdog`. If they are another maker's, set it there\n",
+                 field);
+    }
   }
 
   /// This is for a revision that only prepares the change.

@@ -48,6 +48,7 @@ void Driver::order(const device::Orders& orders) {
   if (is_leaving_) return;
   if (orders.writing != orders_.writing || orders.outputs != orders_.outputs) hurry();
   orders_ = orders;
+  if (orders.watchdog != Duration()) watchdog_ = orders.watchdog;
 }
 
 void Driver::leave() {

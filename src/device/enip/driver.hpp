@@ -111,7 +111,7 @@ class Driver final : public device::Driver, device::Row {
   const Address adapter_;
   const Terms terms_;
   const Bytes safe_;
-  const Duration watchdog_;
+  Duration watchdog_;
   device::Listener& listener_;
   device::Orders orders_;
   Instant lease_ = Instant::min();

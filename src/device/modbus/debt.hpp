@@ -16,6 +16,7 @@ class Debt {
   /// `watchdog` is the coupler's, which the device's own is longer than.
   explicit Debt(Duration watchdog) : watchdog_(watchdog) {}
 
+  void set_watchdog(Duration time) { watchdog_ = time; }
   /// 0 if it is not stated.
   void set_own_watchdog(Duration time) { stated_ = time; }
   /// Other values than the safe ones are about to be sent.

@@ -52,6 +52,8 @@ void Driver::order(const device::Orders& orders) {
   const bool drives = orders.writing == Writing::outputs;
   if (orders.writing != orders_.writing || (drives && orders.outputs != orders_.outputs)) hurry();
   orders_ = orders;
+  watchdog_ = std::max(watchdog_, orders.watchdog);
+  debt_.set_watchdog(watchdog_);
   debt_.set_own_watchdog(orders.own_watchdog);
   if (drives || !orders.may_have_rival) rivals_.forget();
   if (user_) user_->reconnect_after(time_to_reconnect());
@@ -142,9 +144,10 @@ void Driver::begin_job(Instant now) {
   } else {
     job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
     if (orders_.writing == Writing::outputs && orders_.outputs != safe_) debt_.incur(now);
-    exchange_at_ = now + (orders_.watchdog < watchdog_
-                              ? std::min(device_.poll, orders_.watchdog / kPollsPerWatchdog)
-                              : device_.poll);
+    const Duration poll = orders_.poll != Duration() ? orders_.poll : device_.poll;
+    exchange_at_ =
+        now + (orders_.watchdog < watchdog_ ? std::min(poll, orders_.watchdog / kPollsPerWatchdog)
+                                            : poll);
   }
   if (user_) user_->set_patience(watchdog_ / kWaitsPerWatchdog);
   go_on(now);

@@ -70,7 +70,8 @@ class Driver final : public device::Driver {
   const DeviceMap device_;
   const Bytes safe_;
   /// As described. Orders may have a shorter one.
-  const Duration watchdog_;
+  /// The longest that it has had.
+  Duration watchdog_;
   device::Listener& listener_;
   device::Orders orders_;
   Instant lease_ = Instant::min();

@@ -8,7 +8,7 @@ Machine::Machine(const plant::Controller& controller, Instant start)
     : controller_(controller),
       start_(start),
       model_(model::make_model(controller.model.kind, controller.model.seed, controller.io,
-                               controller.period)),
+                               controller.first_period())),
       state_(model_->initial_state()) {
   for (std::uint32_t device = 0; const CouplerMap& map : controller.io.couplers) {
     outputs_.resize(std::max<std::size_t>(outputs_.size(), map.outputs.end()));

@@ -54,11 +54,18 @@ void Reshaper::begin(Duration kill_length, Random& random) {
   replace_host(Shape::with_other_host, plan_kill(kill_length, random));
   replace_host(Shape::with_controller, [] {});
   if (shapes_.obstacle_to_coupler().empty()) {
-    change_couplers(Shape::with_other_coupler, "changes the added controller's couplers",
-                    kill_length, random);
-    change_couplers(Shape::with_coupler_back, "changes those couplers back", kill_length, random);
+    change_live(Shape::with_other_coupler, "changes the added controller's couplers", kill_length,
+                random);
+    change_live(Shape::with_coupler_back, "changes those couplers back", kill_length, random);
   } else {
     say(os::now() - start_, "This round changes no coupler: " + shapes_.obstacle_to_coupler());
+  }
+  if (shapes_.obstacle_to_period().empty()) {
+    change_live(Shape::with_other_period, "halves the added controller's period", kill_length,
+                random);
+    change_live(Shape::with_period_back, "doubles that period again", kill_length, random);
+  } else {
+    say(os::now() - start_, "This round changes no period: " + shapes_.obstacle_to_period());
   }
   remove_controller(plan_kill(kill_length, random));
 }
@@ -143,8 +150,8 @@ void Reshaper::replace_host(Shape shape, const std::function<void()>& then) {
   await_whole_plant();
 }
 
-void Reshaper::change_couplers(Shape shape, const std::string& news, Duration kill_length,
-                               Random& random) {
+void Reshaper::change_live(Shape shape, const std::string& news, Duration kill_length,
+                           Random& random) {
   record(shape, news);
   steps_.push_back({"tell the hosts of the revision that " + news, [this] {
                       deploy::Rollout(view_->plant).announce(revision_);

@@ -53,7 +53,7 @@ class Reshaper {
   void await_whole_plant();
   void replace_host(Shape shape, const std::function<void()>& then);
   /// Kills the host of one of the added controller's copies while that changes.
-  void change_couplers(Shape shape, const std::string& news, Duration kill_length, Random& random);
+  void change_live(Shape shape, const std::string& news, Duration kill_length, Random& random);
   void remove_controller(const std::function<void()>& then);
 
   /// Makes the result kill a host within a moment, though not the one that is replaced.

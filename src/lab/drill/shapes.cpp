@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "deploy/plan/rewiring.hpp"
+#include "deploy/plan/new_settings.hpp"
 #include "deploy/revision/layout.hpp"
 #include "lab/drill/toml_list.hpp"
 
@@ -132,14 +132,18 @@ Shapes::Shapes(const plant::Plant& plant, std::uint32_t rounds, std::uint64_t se
       lineage_(plant) {
   const std::vector<std::uint32_t> candidates = replaceable_hosts(plant);
   plan_couplers();
+  plan_periods();
   Random random(seed);
   for (std::uint32_t round = 0; round < rounds; ++round) {
     hosts_.push_back(candidates[random.below(candidates.size())]);
     for (const Shape shape : {Shape::with_controller, Shape::with_other_host}) {
       lineage_.add(plant_of(revision(round, shape, {})));
     }
-    if (!obstacle_to_coupler_.empty()) continue;
-    lineage_.add(plant_of(revision(round, Shape::with_other_coupler, {})));
+    if (obstacle_to_coupler_.empty())
+      lineage_.add(plant_of(revision(round, Shape::with_other_coupler, {})));
+    if (!obstacle_to_period_.empty()) continue;
+    for (const Shape shape : {Shape::with_other_period, Shape::with_period_back})
+      lineage_.add(plant_of(revision(round, shape, {})));
   }
 }
 
@@ -158,6 +162,27 @@ void Shapes::plan_couplers() {
     }
     if (!obstacle_to_coupler_.empty()) return;
   }
+}
+
+void Shapes::plan_periods() try {
+  const auto copy_in = [&](Shape shape) {
+    return plant_of(revision(0, shape, {})).controllers.back();
+  };
+  // The checker is given no other program for it.
+  if (plant::compile_programs(plant_, {model_}).front()->has_slow_tasks())
+    throw InputError("its tasks are compiled for its period");
+  if (plant_.level < Level::k0_8) throw InputError("the plant's upgrade is not committed");
+  plant::Controller copy =
+      copy_in(obstacle_to_coupler_.empty() ? Shape::with_coupler_back : Shape::with_controller);
+  for (const Shape shape : {Shape::with_other_period, Shape::with_period_back}) {
+    plant::Controller next = copy_in(shape);
+    const deploy::Rewiring rewiring = deploy::rewire_with_settings(copy, next);
+    if (!rewiring.obstacle.empty()) throw InputError(rewiring.obstacle);
+    maps_[shape] = next.io = rewiring.io;
+    copy = std::move(next);
+  }
+} catch (const InputError& error) {
+  obstacle_to_period_ = error.what();
 }
 
 deploy::Revision Shapes::revision(std::uint32_t round, Shape shape,
@@ -179,6 +204,12 @@ deploy::Revision Shapes::revision(std::uint32_t round, Shape shape,
   if (maps_.contains(shape)) revision.controllers[name].io = maps_.at(shape);
   if (shape == Shape::with_other_coupler) {
     replace_coupler(description, plant_.controllers[model_].io, ports);
+  }
+  if (shape == Shape::with_other_period) {
+    list_at(description, "controller")
+        .back()
+        .as_table()
+        ->insert_or_assign("period", format_duration(plant_.controllers[model_].period / 2));
   }
   if (shape == Shape::with_other_host) {
     replace_host(description, plant_, hosts_[round], ports);

@@ -13,11 +13,15 @@ enum class Shape : std::uint8_t {
   with_other_host,
   with_other_coupler,
   /// As `with_controller`, except that the other coupler keeps its number.
-  with_coupler_back
+  with_coupler_back,
+  /// The last of those that it can have, with the added controller at half its period, and then at
+  /// the whole again.
+  with_other_period,
+  with_period_back
 };
 
 /// In each round, a copy of one controller is added, a host makes way for another, and so does a
-/// coupler of the copy. No index of a host or controller changes.
+/// coupler of the copy, whose period changes too. No index of a host or controller changes.
 class Shapes {
  public:
   /// `plant` must outlive it. Throws InputError if it has no host or controller that will serve.
@@ -27,6 +31,8 @@ class Shapes {
   [[nodiscard]] std::uint32_t host_of(std::uint32_t round) const { return hosts_[round]; }
   /// Why the copy cannot have the other coupler. Unless it is empty, do not ask for those shapes.
   [[nodiscard]] const std::string& obstacle_to_coupler() const { return obstacle_to_coupler_; }
+  /// The same for the other period.
+  [[nodiscard]] const std::string& obstacle_to_period() const { return obstacle_to_period_; }
   /// Has no number. Its programs are those of `running`, or else those in the files.
   [[nodiscard]] deploy::Revision revision(std::uint32_t round, Shape shape,
                                           const deploy::Revision& running) const;
@@ -36,6 +42,7 @@ class Shapes {
  private:
   /// Works out the copy's maps, as `vplc deploy` would. They are the same in every round.
   void plan_couplers();
+  void plan_periods();
 
   const plant::Plant& plant_;
   deploy::Revision described_;
@@ -44,6 +51,7 @@ class Shapes {
   std::vector<std::uint32_t> hosts_;
   std::map<Shape, IoMap> maps_;
   std::string obstacle_to_coupler_;
+  std::string obstacle_to_period_;
   verify::Lineage lineage_;
 };
 

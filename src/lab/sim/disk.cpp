@@ -20,7 +20,7 @@ const replica::OnDisk& Disk::open(std::uint32_t controller, const plant::Loaded&
   VPLC_INVARIANT(log_);
   return slots_
       .try_emplace(controller, controller, loaded.program, loaded.initial_image, *log_,
-                   loaded.rewired)
+                   loaded.rewired, loaded.settings)
       .first->second.on_disk();
 }
 

@@ -47,6 +47,24 @@ void with_hasty_deploys(Shape& shape) {
   shape.deploys = Deploys::hasty;
 }
 
+/// What was drawn is the shortest.
+void with_other_periods(Shape& shape) {
+  shape.retimes = true;
+  shape.period = std::min<Duration>(shape.period, 10ms) * kMostSpeedUp;
+  shape.scan_cost = std::min(shape.scan_cost, shape.period / kMostSpeedUp / 20);
+  shape.latency = std::min(shape.latency, shape.period / kMostSpeedUp / 50);
+}
+
+void with_careful_retiming(Shape& shape) {
+  with_careful_deploys(shape);
+  with_other_periods(shape);
+}
+
+void with_hasty_retiming(Shape& shape) {
+  with_hasty_deploys(shape);
+  with_other_periods(shape);
+}
+
 void with_careful_reshaping(Shape& shape) {
   with_standby(shape);
   shape.reshapes = Deploys::careful;
@@ -171,6 +189,8 @@ constexpr std::array kFamilies{
     Family{"crossed", with_any_ports, run_crossed_faults},
     Family{"night", with_no_operator, run_power_cuts},
     Family{"multicast", with_standby, run_multicast_fault},
+    Family{"tempo", with_careful_retiming, run_single_fault},
+    Family{"rubato", with_hasty_retiming, run_storm_or_restarts},
 };
 
 Shape draw_shape(Random& random) {

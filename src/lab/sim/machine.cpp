@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bits.hpp"
+#include "coupler/identities.hpp"
 #include "model/catalog.hpp"
 #include "plant/keys/keys.hpp"
 #include "plant/placement/costs.hpp"
@@ -80,6 +81,14 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     const plant::Controller& described = machine_.described_;
     coupler::Wiring wiring = coupler::wiring_of(described.id, described.period, machine_.io_, post,
                                                 plant::derive_coupler_key(kHostKey, described.id));
+    // Its couplers are then known by their identities, and take notices of the period.
+    const auto& others = machine_.around_.setup.other_programs;
+    if (std::ranges::any_of(others,
+                            [](const plant::Loaded& each) { return each.settings != nullptr; }) &&
+        !machine_.around_.setup.has_foreign_couplers) {
+      wiring.identities = coupler::identities_of(
+          first_couplers(described.io, machine_.io_.couplers.size()), post, described.period);
+    }
     wiring.group = wire::group_of(described.id, described.io, post);
     return wiring;
   }

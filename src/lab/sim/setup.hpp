@@ -18,6 +18,8 @@ struct Setup {
   std::vector<plant::Loaded> programs;
   /// Further programs, any of which any controller may be changed to.
   std::vector<plant::Loaded> other_programs;
+  /// They are built to docs/wire.md, and so learn of no new period.
+  bool has_foreign_couplers = false;
   std::uint64_t seed = 1;
   /// From one link to another, not counting the time on the links.
   Duration latency = std::chrono::microseconds(20);

@@ -211,7 +211,7 @@ void link_in_a_ring(const Shape& shape, Setup& setup) {
            .to = to,
            .valid = vital || held ? "" : "HeardValid",
            .hold_inputs = held,
-           .watchdog = plant::shortest_link_watchdog(sender.period, controller.period),
+           .watchdog = shortest_link_watchdog(sender.period, controller.period),
            .senders_period = sender.period,
            .ring = vital ? shape.controllers : 0,
            .initial = held && i == 0 ? initial : ""});
@@ -223,6 +223,16 @@ void link_in_a_ring(const Shape& shape, Setup& setup) {
 }
 
 }  // namespace
+
+std::shared_ptr<Settings> settings_at(const plant::Controller& controller, Duration period) {
+  auto settings = std::make_shared<Settings>(controller.settings());
+  settings->period = period;
+  for (CouplerSettings& coupler : settings->couplers) {
+    coupler.watchdog = coupler.watchdog / controller.period * period;
+    coupler.poll = coupler.poll * period.count() / controller.period.count();
+  }
+  return settings;
+}
 
 Setup small_plant(const Shape& shape, std::uint64_t seed) {
   Setup setup{.plant = {.name = "small", .tuning = shape.tuning, .fields = {{"field"}}},
@@ -264,10 +274,14 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
   for (std::size_t i = 1; shape.deploys != Deploys::none && i < kVersions.size(); ++i) {
     setup.other_programs.push_back(program_for(shape, kVersions[i]));
   }
-  if (!shape.rewires) return setup;
-  setup.other_programs.push_back(setup.programs.front());
+  if (shape.rewires || shape.retimes) setup.other_programs.push_back(setup.programs.front());
+  const plant::Controller& first = setup.plant.controllers.front();
   for (plant::Loaded& loaded : setup.other_programs) {
-    loaded.rewired = draw_rewiring(setup.plant.controllers.front().io, random);
+    if (shape.rewires) loaded.rewired = draw_rewiring(first.io, random);
+    if (!shape.retimes) continue;
+    const Duration shortest = shape.period / kMostSpeedUp;
+    loaded.settings =
+        settings_at(first, shortest * std::array{1, 1, 2, 3, 7, 9}.at(random.below(6)));
   }
   return setup;
 }

@@ -21,6 +21,7 @@ namespace vplc::sim {
 inline constexpr std::uint32_t kMostSmallCouplers = 40;
 /// The most couplers that deploys add to one.
 inline constexpr std::uint32_t kMostExtraCouplers = 3;
+inline constexpr int kMostSpeedUp = 10;
 
 /// See Deployer and Reshaper.
 enum class Deploys : std::uint8_t { none, careful, hasty };
@@ -59,6 +60,8 @@ struct Shape {
   bool resizes = false;
   /// Deploys add and remove couplers too, all but the first.
   bool rewires = false;
+  /// Deploys change the period too, to as little as 1 / kMostSpeedUp of `period`.
+  bool retimes = false;
   plant::Tuning tuning;
   /// Only the first coupler has a status byte, so without `substitute` the others are vital.
   bool unmarked = false;
@@ -76,6 +79,9 @@ struct Shape {
 
   [[nodiscard]] std::uint32_t machines() const { return controllers - (coordinator ? 1 : 0); }
 };
+
+/// The controller's, at another period. Each watchdog keeps its number of periods.
+std::shared_ptr<Settings> settings_at(const plant::Controller& controller, Duration period);
 
 /// Compiles the program on first use. Thread-safe.
 Setup small_plant(const Shape& shape, std::uint64_t seed);

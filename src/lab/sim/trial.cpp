@@ -106,16 +106,16 @@ void Trial::count_pulses() {
 verify::Report Trial::finish() {
   for (Client& client : clients_) client.report();
   verify::Report report = world.auditor().finish();
-  const verify::PeriodReport& timing = report.periods.at(0);
-  if (deadlines_) {
+  for (const verify::PeriodReport& timing : report.periods) {
+    if (!deadlines_) break;
     // Excused gaps may have crowded a miss out of the list of the worst.
     const std::string when =
         timing.worst.empty() ? "" : fmt::format(" from {:.3f} ms", to_ms(timing.worst[0].from));
     require(timing.misses == 0 && timing.trips == 0,
             fmt::format("a deadline was missed: {:.2f} periods{}, {} trips",
                         timing.in_periods(timing.gap_max), when, timing.trips));
+    require(timing.old_outputs == 0, "an output was past the input age");
   }
-  if (deadlines_) require(timing.old_outputs == 0, "an output was past the input age");
   if (deadlines_) require(report.counts.link_lapses == 0, "a link timed out");
   if (every_cycle_) require(report.counts.skipped_cycles == 0, "a coupler skipped a cycle");
   return report;

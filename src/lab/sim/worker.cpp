@@ -201,7 +201,7 @@ void Worker::offer(std::uint32_t controller, const plant::Loaded& loaded, std::s
     request.as_newest = as_newest;
     request.offered = replica::make_edition(
         std::make_shared<TimedProgram>(loaded.program, described.scan_cost, time_),
-        loaded.initial_image, loaded.rewired);
+        loaded.initial_image, loaded.rewired, loaded.settings);
     request.offered.provenance = provenance;
     request.io = std::make_shared<IoMap>(first_couplers(described.io, couplers));
   };

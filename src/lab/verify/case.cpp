@@ -1,7 +1,9 @@
 #include "lab/verify/case.hpp"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/bits.hpp"
 #include "record/names.hpp"
 
 namespace vplc::verify {
@@ -12,6 +14,26 @@ constexpr int kAftermathPeriods = 20;
 
 bool contains(std::span<const std::uint32_t> indexes, std::uint32_t index) {
   return std::ranges::find(indexes, index) != indexes.end();
+}
+
+/// See replica/roles/pace.hpp.
+constexpr int kPeriodsOfOldLeases = 2;
+
+Settings longest_settings_of(const Subject& subject) {
+  const plant::Controller& controller = *subject.controller;
+  Settings longest = controller.settings();
+  for (const Edition& edition : subject.editions) {
+    const Settings* const settings = settings_of(controller, edition);
+    if (settings == nullptr) continue;
+    longest.period = std::max(longest.period, settings->period);
+    for (const std::size_t index : Bits(controller.io.all())) {
+      Duration& watchdog = longest.couplers[index].watchdog;
+      watchdog = std::max(watchdog, kWatchdogPeriods * settings->period);
+      if (index < settings->couplers.size())
+        watchdog = std::max(watchdog, settings->couplers[index].watchdog);
+    }
+  }
+  return longest;
 }
 
 }  // namespace
@@ -34,7 +56,11 @@ Case::Case(const Subject& about, Run& in)
       counts(in.report.counts),
       edition(&about.editions.front()),
       now(in.options.start),
-      copies(period, controller.standbys) {
+      copies(period, controller.standbys),
+      longest_(longest_settings_of(about)) {
+  copies.allow_for(longest_.period);
+  follow_settings();
+  retimings_.clear();
   for (const std::uint32_t host : controller.seats) {
     seat_ids_.push_back(record::source_id(subject.plant->hosts[host].name));
   }
@@ -45,6 +71,28 @@ void Case::change_to(const Edition& next, Cycle from) {
   edition = &next;
   if (couplers() == before) return;
   rewirings_.push_back({from, now, couplers() & ~before, before & ~couplers()});
+}
+
+void Case::follow_settings() {
+  const Settings* const settings = settings_of(controller, *edition);
+  if (std::exchange(settings_, settings) == settings) return;
+  const Duration next = settings != nullptr ? settings->period : controller.period;
+  if (next != period) retimings_.push_back({now, std::exchange(period, next)});
+  copies.set_period(period);
+  changed_io_ = controller.io;
+  if (settings != nullptr) put_settings(*changed_io_, *settings);
+}
+
+Duration Case::period_in(Interval time) const {
+  const int lingers = controller.io.is_direct() ? kPeriodsOfOldLeases : 0;
+  Duration longest{};
+  Instant began = Instant::min();
+  for (const auto& [ended, former] : retimings_) {
+    if (began <= time.until && ended + lingers * former >= time.from)
+      longest = std::max(longest, former);
+    began = ended;
+  }
+  return began <= time.until ? std::max(longest, period) : longest;
 }
 
 std::optional<Cycle> Case::removal_after(std::size_t coupler, Cycle cycle) const {

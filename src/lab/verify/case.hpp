@@ -65,8 +65,20 @@ class Case {
   /// The same for the host that wrote a batch. If it has no seat, a number that is its alone.
   [[nodiscard]] std::uint32_t host_of(record::Source source) const;
   [[nodiscard]] std::string host_name(std::uint32_t host) const;
-  [[nodiscard]] const CouplerMap& coupler(std::size_t index) const {
-    return controller.io.couplers[index];
+  /// With the settings in force.
+  [[nodiscard]] const IoMap& io() const { return changed_io_ ? *changed_io_ : controller.io; }
+  [[nodiscard]] const CouplerMap& coupler(std::size_t index) const { return io().couplers[index]; }
+
+  /// Puts the settings of the edition in force, once the scan that changed to it is over.
+  void follow_settings();
+  /// The longest period that was in force in that time. A device is kept waiting by a longer one
+  /// for as long as its leases may last.
+  [[nodiscard]] Duration period_in(Interval time) const;
+  /// A coupler waits for a longer period before that begins, and for a while after it has ended.
+  /// So where settings change, these are the longest of any edition.
+  [[nodiscard]] Duration longest_period() const { return longest_.period; }
+  [[nodiscard]] Duration longest_watchdog(std::size_t index) const {
+    return longest_.couplers[index].watchdog;
   }
 
   /// The history goes on with this edition from that cycle.
@@ -82,7 +94,8 @@ class Case {
 
   const Subject& subject;
   const plant::Controller& controller;
-  const Duration period;
+  /// The one in force.
+  Duration period;
   Run& run;
   Counts& counts;
   /// What the history's newest scan ran.
@@ -105,6 +118,11 @@ class Case {
     CouplerSet removed = 0;
   };
 
+  struct Retiming {
+    Instant time;
+    Duration former_period{};
+  };
+
   [[nodiscard]] bool is_named_by(const Fault& fault) const;
   [[nodiscard]] bool allows_rollback(const Fault& fault) const;
 
@@ -112,6 +130,11 @@ class Case {
   std::vector<std::uint32_t> seat_ids_;
   /// Oldest first.
   std::vector<Rewiring> rewirings_;
+  std::vector<Retiming> retimings_;
+  /// Null while they are the first.
+  const Settings* settings_ = nullptr;
+  std::optional<IoMap> changed_io_;
+  Settings longest_;
 };
 
 /// As "cycle 17 of epoch 8".

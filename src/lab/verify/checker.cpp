@@ -8,7 +8,13 @@ namespace vplc::verify {
 
 Checker::Checker(std::span<const Subject> subjects, const CheckOptions& options)
     : run_(std::make_unique<Run>(Run{options})) {
-  for (const Subject& subject : subjects) run_->report.of_period(subject.controller->period);
+  for (const Subject& subject : subjects) {
+    run_->report.of_period(subject.controller->period);
+    for (const Edition& edition : subject.editions) {
+      if (const Settings* settings = settings_of(*subject.controller, edition))
+        run_->report.of_period(settings->period);
+    }
+  }
   for (const Subject& subject : subjects) {
     plant_ = subject.plant;
     controllers_.push_back(std::make_unique<ControllerCheck>(subject, *run_));

@@ -26,7 +26,7 @@ void Copies::released(Instant time, std::uint32_t primary, bool flagged) {
 void Copies::reached(Instant time, Milestone milestone, wire::Cycle cycle, std::uint32_t host) {
   if (milestone == Milestone::held) {
     std::vector<Spell>& spells = holding_[host];
-    if (spells.empty() || time - spells.back().last > 2 * period_) {
+    if (spells.empty() || time - spells.back().last > 2 * longest_period_) {
       spells.push_back({time, time, cycle});
     }
     spells.back().last = time;

@@ -13,6 +13,10 @@ class Copies {
  public:
   Copies(Duration period, std::size_t standbys) : period_(period), standbys_(standbys) {}
 
+  /// The one in force, and the longest. Hosts' events may be ahead of the change.
+  void set_period(Duration period) { period_ = period; }
+  void allow_for(Duration longest_period) { longest_period_ = longest_period; }
+
   /// A coupler applied a frame of that primary.
   void released(Instant time, std::uint32_t primary, bool flagged);
   void reached(Instant time, replica::Milestone milestone, wire::Cycle cycle, std::uint32_t host);
@@ -66,6 +70,7 @@ class Copies {
   [[nodiscard]] Duration memory() const;
 
   Duration period_;
+  Duration longest_period_ = period_;
   std::size_t standbys_;
   Moves primaries_;
   /// The primary, while its frames were flagged.

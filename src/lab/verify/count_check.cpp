@@ -105,7 +105,8 @@ void CountCheck::tallied(const record::Tallied& tally, std::uint64_t field_life)
   damage_ = tally.damage;
   if (damage_ != 0 || !offset_ || !counted_ || offset_life_ != field_life) return;
   // Later than this, the machine may be more than one unit on.
-  if (tally.time < *counted_ || tally.time - *counted_ >= model::kPeriodsPerUnit * case_.period) {
+  if (tally.time < *counted_ ||
+      tally.time - *counted_ >= model::kPeriodsPerUnit * case_.controller.first_period()) {
     return;
   }
   ++case_.counts.tallies_checked;

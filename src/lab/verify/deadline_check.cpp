@@ -28,17 +28,16 @@ constexpr std::int64_t kMostTimelineSteps = 6'048'000;
 DeadlineCheck::DeadlineCheck(Case& which, const HostNotes& notes)
     : case_(which),
       notes_(notes),
-      report_(which.run.report.of_period(which.period)),
-      longest_gap_(which.period *
-                   (which.controller.io.is_direct() ? kDirectGapPeriods : kGapPeriods)),
+      gap_periods_(which.controller.io.is_direct() ? kDirectGapPeriods : kGapPeriods),
       present_since_(which.subject.added ? kNever : which.run.options.start) {
   const IoMap& io = which.controller.io;
   const bool has_one_clock = !io.is_direct() || which.run.options.shared_clock;
   for (std::size_t index = 0; index < io.couplers.size() && has_one_clock; ++index) {
     couplers_.push_back({static_cast<std::uint32_t>(io.segment_of(index))});
   }
-  ++report_.controllers;
-  report_.couplers += couplers_.size();
+  PeriodReport& report = which.run.report.of_period(which.period);
+  ++report.controllers;
+  report.couplers += couplers_.size();
 }
 
 void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
@@ -50,8 +49,8 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
                               ? frame.sampled
                               : std::min(frame.sampled, scan->sampled[couplers_[first].segment]);
   const int limit = sampled <= last_takeover ? kAgePeriodsAcrossTakeover : kAgePeriods;
-  const bool within_age =
-      aged({sampled, frame.time}, limit * case_.period, count_bits(frame.couplers));
+  const Interval age{sampled, frame.time};
+  const bool within_age = aged(age, limit * case_.period_in(age), count_bits(frame.couplers));
 
   // The couplers of a frame nearly always share their last output too.
   Late gap{{kNever, frame.time}};
@@ -87,7 +86,8 @@ bool DeadlineCheck::aged(Interval time, Duration limit, std::uint64_t couplers) 
     old_outputs_.push_back({time, couplers});
     return false;
   }
-  report_.input_age_max = std::max(report_.input_age_max, time.length());
+  Duration& oldest = report_for(time).input_age_max;
+  oldest = std::max(oldest, time.length());
   return true;
 }
 
@@ -129,7 +129,7 @@ void DeadlineCheck::add_standstill(Interval time) {
 }
 
 Duration DeadlineCheck::longest_takeover() const {
-  return std::max(kAbandonedAfter, kAbandonedAfterPeriods * case_.period);
+  return std::max(kAbandonedAfter, kAbandonedAfterPeriods * case_.longest_period());
 }
 
 void DeadlineCheck::left(Instant time) {
@@ -141,22 +141,23 @@ void DeadlineCheck::left(Instant time) {
 void DeadlineCheck::add_gap(Interval time, std::uint64_t couplers) {
   if (couplers == 0) return;
   const Duration length = time.until - time.from;
-  const double periods = report_.in_periods(length);
-  const Duration binned = std::clamp(length, Duration(1), case_.period * int{kGapBins});
-  const std::size_t bin = (binned * int{kGapBinsPerPeriod} - Duration(1)) / case_.period;
-  report_.histogram[std::min(bin, kGapBins - 1)] += couplers;
+  PeriodReport& report = report_for(time);
+  const double periods = report.in_periods(length);
+  const Duration binned = std::clamp(length, Duration(1), report.period * int{kGapBins});
+  const std::size_t bin = (binned * int{kGapBinsPerPeriod} - Duration(1)) / report.period;
+  report.histogram[std::min(bin, kGapBins - 1)] += couplers;
 
   const auto step = static_cast<std::size_t>(std::clamp<std::int64_t>(
       (time.until - case_.run.options.start) / kTimelineStep, 0, kMostTimelineSteps));
-  if (report_.timeline.size() <= step) report_.timeline.resize(step + 1);
-  report_.timeline[step] = std::max(report_.timeline[step], static_cast<float>(periods));
+  if (report.timeline.size() <= step) report.timeline.resize(step + 1);
+  report.timeline[step] = std::max(report.timeline[step], static_cast<float>(periods));
 
-  if (length <= longest_gap_) {
-    report_.gap_max = std::max(report_.gap_max, length);
+  if (length <= gap_periods_ * report.period) {
+    report.gap_max = std::max(report.gap_max, length);
     if (periods > kNearMissPeriods) {
       near_misses_.push_back(time);
     } else {
-      note_excess(length - case_.period);
+      note_excess(report, length - report.period);
     }
   } else {
     misses_.push_back({time, couplers});
@@ -169,7 +170,8 @@ void DeadlineCheck::consider_for_worst(Interval time, std::size_t coupler,
                                        const record::Applied* frame, const PastScan* scan,
                                        bool takeover) {
   const Duration length = time.until - time.from;
-  if (length <= case_.period || (worst_.size() == kWorstGaps && length <= worst_.back().length)) {
+  if (length <= case_.period_in(time) ||
+      (worst_.size() == kWorstGaps && length <= worst_.back().length)) {
     return;
   }
   // One late scan is one entry, however many segments it reached.
@@ -194,7 +196,8 @@ void DeadlineCheck::consider_for_worst(Interval time, std::size_t coupler,
 }
 
 void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
-  if (scan.run == pace_.run) {
+  if (scan.run == pace_.run && case_.period_in({pace_.arrived, arrived}) == pace_.period &&
+      case_.period == pace_.period) {
     const Duration wall = arrived - pace_.arrived;
     const Duration passed = scan.time - pace_.scan_time;
     if (std::max(wall, passed) < kPacePeriods * case_.period) return;
@@ -206,7 +209,7 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
                   to_ms(passed), to_ms(wall), describe(scan.id));
     }
   }
-  pace_ = {arrived, scan.time, scan.run};
+  pace_ = {arrived, scan.time, scan.run, case_.period};
 }
 
 void DeadlineCheck::add_final_gaps(Instant end, std::optional<Duration> after_halt) {
@@ -217,6 +220,9 @@ void DeadlineCheck::add_final_gaps(Instant end, std::optional<Duration> after_ha
     const Interval time{std::max(last, case_.added_at(index)),
                         ends_sooner ? coupler.halted + *after_halt : end};
     if (time.until <= time.from) continue;
+    // The next scan may have been the first of a longer period.
+    const Duration longest = case_.longest_period();
+    if (case_.period_in(time) < longest && time.length() <= longest) continue;
     add_gap(time, 1);
     consider_for_worst(time, index, nullptr, nullptr, false);
   }
@@ -234,26 +240,28 @@ bool DeadlineCheck::abandoned(Instant end) const {
 void DeadlineCheck::measure_beyond_stops(Interval gap) {
   const Duration stopped = case_.run.stalls.machine_stopped(gap);
   if (stopped == Duration{}) return;
-  report_.gap_beyond_stop_max = std::max(report_.gap_beyond_stop_max, gap.length() - stopped);
+  PeriodReport& report = report_for(gap);
+  report.gap_beyond_stop_max = std::max(report.gap_beyond_stop_max, gap.length() - stopped);
 }
 
-void DeadlineCheck::note_excess(Duration excess) {
+void DeadlineCheck::note_excess(PeriodReport& report, Duration excess) const {
   if (!case_.run.options.shared_clock) return;
-  report_.gap_excess_max = std::max(report_.gap_excess_max.value_or(Duration()), excess);
+  report.gap_excess_max = std::max(report.gap_excess_max.value_or(Duration()), excess);
 }
 
 std::optional<Duration> DeadlineCheck::find_floor(Interval gap) {
   if (!case_.run.options.shared_clock) return std::nullopt;
   const Duration floor = floor_of(case_, gap);
-  note_excess(gap.length() - floor);
+  note_excess(report_for(gap), gap.length() - floor);
   return floor;
 }
 
 void DeadlineCheck::explain(const Late& miss) {
+  PeriodReport& report = report_for(miss.time);
   Episode episode{miss.time.from - case_.run.options.start,
                   miss.time.until - case_.run.options.start, miss.time.length(), miss.couplers};
-  if (const auto floor = find_floor(miss.time); floor && *floor < case_.period * 3 / 2) {
-    report_.avoidable_misses += episode.avoidable_misses = miss.couplers;
+  if (const auto floor = find_floor(miss.time); floor && *floor < report.period * 3 / 2) {
+    report.avoidable_misses += episode.avoidable_misses = miss.couplers;
   }
   // Hosts that a fault has struck, or whose lane for this controller stood still.
   std::vector<std::uint32_t> absent;
@@ -271,33 +279,33 @@ void DeadlineCheck::explain(const Late& miss) {
     episode.misses_with_no_copy_running = miss.couplers;
   }
   const bool stopped = case_.run.stalls.machine_stopped(miss.time) > Duration{};
-  if (case_.run.stalls.confirmed_stop(miss.time))
-    report_.misses_in_confirmed_stops += miss.couplers;
-  if (stopped) report_.misses_in_machine_stops += miss.couplers;
+  if (case_.run.stalls.confirmed_stop(miss.time)) report.misses_in_confirmed_stops += miss.couplers;
+  if (stopped) report.misses_in_machine_stops += miss.couplers;
   const Pause* const pause = case_.run.stalls.pause_in(miss.time);
   if (pause != nullptr && pause->network) episode.misses_in_network_pauses = miss.couplers;
-  report_.misses_in_network_pauses += episode.misses_in_network_pauses;
-  if (pause != nullptr && !pause->network) report_.misses_in_machine_stalls += miss.couplers;
+  report.misses_in_network_pauses += episode.misses_in_network_pauses;
+  if (pause != nullptr && !pause->network) report.misses_in_machine_stalls += miss.couplers;
   if (case_.run.stalls.field_stalled(miss.time)) {
-    report_.misses_in_field_stalls += miss.couplers;
+    report.misses_in_field_stalls += miss.couplers;
   } else if (!stopped && pause == nullptr) {
     episode.misses_unexplained = miss.couplers - episode.misses_with_no_copy_running;
   }
-  report_.add(episode);
+  report.add(episode);
 }
 
 void DeadlineCheck::judge_misses(Instant end) {
   for (Late miss : misses_) {
     miss.time.until = std::min(miss.time.until, end);
     const Duration length = miss.time.until - miss.time.from;
-    if (length <= longest_gap_) continue;
+    PeriodReport& report = report_for(miss.time);
+    if (length <= gap_periods_ * report.period) continue;
     if (case_.excused(miss.time)) {
-      report_.excused_gap_max = std::max(report_.excused_gap_max, length);
-      report_.excused_misses += miss.couplers;
+      report.excused_gap_max = std::max(report.excused_gap_max, length);
+      report.excused_misses += miss.couplers;
       continue;
     }
-    report_.gap_max = std::max(report_.gap_max, length);
-    report_.misses += miss.couplers;
+    report.gap_max = std::max(report.gap_max, length);
+    report.misses += miss.couplers;
     explain(miss);
     measure_beyond_stops(miss.time);
     case_.run.upset(miss.time);
@@ -308,11 +316,12 @@ void DeadlineCheck::judge_misses(Instant end) {
   }
   for (const Late& old : old_outputs_) {
     if (old.time.until > end || case_.excused(old.time)) continue;
-    report_.old_outputs += old.couplers;
+    PeriodReport& report = report_for(old.time);
+    report.old_outputs += old.couplers;
     if (const Pause* pause = case_.run.stalls.pause_in(old.time);
         pause != nullptr && pause->network)
-      report_.old_outputs_in_network_pauses += old.couplers;
-    report_.input_age_max = std::max(report_.input_age_max, old.time.until - old.time.from);
+      report.old_outputs_in_network_pauses += old.couplers;
+    report.input_age_max = std::max(report.input_age_max, old.time.until - old.time.from);
   }
 }
 
@@ -348,8 +357,9 @@ void DeadlineCheck::finish(Instant end, bool whole) {
     const Instant from = case_.run.options.start + gap.from;
     const Interval time{from, std::min(from + gap.length, end)};
     gap.length = time.until - time.from;
-    const bool excused = gap.length > longest_gap_ && case_.excused(time);
-    if (gap.length <= case_.period || excused) continue;
+    PeriodReport& report = report_for(time);
+    const bool excused = gap.length > gap_periods_ * report.period && case_.excused(time);
+    if (gap.length <= report.period || excused) continue;
     gap.floor = find_floor(time);
     gap.field_stalled = case_.run.stalls.field_stalled(time);
     gap.machine_stopped = case_.run.stalls.machine_stopped(time) > Duration{};
@@ -367,7 +377,7 @@ void DeadlineCheck::finish(Instant end, bool whole) {
     if (const Fault* fault = case_.cause_of(time, case_.controller.seats)) {
       gap.fault = fault->kind + " " + fault->target;
     }
-    report_.worst.push_back(std::move(gap));
+    report.worst.push_back(std::move(gap));
   }
 }
 

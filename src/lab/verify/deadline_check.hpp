@@ -48,8 +48,13 @@ class DeadlineCheck {
     Instant arrived;
     Duration scan_time{};
     std::uint32_t run = 0;
+    Duration period{};
   };
 
+  /// That of the period in force in that time.
+  [[nodiscard]] PeriodReport& report_for(Interval time) const {
+    return case_.run.report.of_period(case_.period_in(time));
+  }
   void add_gap(Interval time, std::uint64_t couplers);
   void consider_for_worst(Interval time, std::size_t coupler, const record::Applied* frame,
                           const PastScan* scan, bool takeover);
@@ -63,7 +68,7 @@ class DeadlineCheck {
   /// Whether no coupler has had outputs for so long that no copy can be left.
   [[nodiscard]] bool abandoned(Instant end) const;
   void measure_beyond_stops(Interval gap);
-  void note_excess(Duration excess);
+  void note_excess(PeriodReport& report, Duration excess) const;
   /// Also notes the gap's excess over it. Nothing if the hosts' clocks are not the field's.
   std::optional<Duration> find_floor(Interval gap);
   /// Adds it to an episode, with the stalls behind it.
@@ -71,8 +76,7 @@ class DeadlineCheck {
 
   Case& case_;
   const HostNotes& notes_;
-  PeriodReport& report_;
-  Duration longest_gap_;
+  int gap_periods_;
   std::vector<Coupler> couplers_;
   std::vector<Late> misses_;
   /// Long gaps that are no misses.

@@ -59,8 +59,8 @@ void DeviceCheck::judge(const Kept& kept, const PastScan* scan) {
 
 void DeviceCheck::finish(Instant end) {
   if (terminals_) trips_ = terminals_->finish(end);
-  PeriodReport& report = case_.run.report.of_period(case_.period);
   for (const Interval& time : trips_) {
+    PeriodReport& report = case_.run.report.of_period(case_.period_in(time));
     if (time.until <= end) ++(case_.excused(time) ? report.excused_trips : report.trips);
   }
 }

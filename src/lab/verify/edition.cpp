@@ -56,6 +56,11 @@ const st::Tag* Edition::tag_at(std::uint32_t offset) const {
   return found == tags.end() ? nullptr : &*found;
 }
 
+const Settings* settings_of(const plant::Controller& controller, const Edition& edition) {
+  if (edition.loaded.settings) return edition.loaded.settings.get();
+  return controller.io.settings ? &controller.io.settings->first : nullptr;
+}
+
 Bytes carry_across(const Edition& from, ByteView image, const Edition& to) {
   Bytes changed = *to.loaded.initial_image;
   step_aside_for(

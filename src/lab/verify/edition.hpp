@@ -32,6 +32,10 @@ struct Edition {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> retained_bits_;
 };
 
+/// Those that the controller has with that edition. Null if they have never been other than its
+/// own.
+const Settings* settings_of(const plant::Controller& controller, const Edition& edition);
+
 /// The image of `to` that an online change makes of `image`.
 Bytes carry_across(const Edition& from, ByteView image, const Edition& to);
 

@@ -31,14 +31,14 @@ Instant runs_at(const Case& which, std::uint32_t host, Instant time) {
 
 Duration floor_of(const Case& which, Interval gap) {
   const std::vector<std::uint32_t> copies = which.copies.hosts_at(gap.from);
-  Instant outputs = gap.from + which.period;
+  const Duration period = which.period_in(gap);
+  Instant outputs = gap.from + period;
   for (Instant tried; outputs < gap.until && std::exchange(tried, outputs) != outputs;) {
     Instant copy_runs = copies.empty() ? outputs : kNever;
     for (const std::uint32_t host : copies) {
       copy_runs = std::min(copy_runs, runs_at(which, host, outputs));
     }
-    const Instant sampled =
-        which.run.stalls.field_runs_at(outputs - kInputAgePeriods * which.period);
+    const Instant sampled = which.run.stalls.field_runs_at(outputs - kInputAgePeriods * period);
     outputs = std::max(copy_runs, sampled);
   }
   return std::min(outputs, gap.until) - gap.from;

@@ -62,7 +62,8 @@ void InputCheck::run_began() {
 }
 
 void InputCheck::forget_old_samples() {
-  for (auto& samples : samples_) samples.remove_below(case_.now - kKeptPeriods * case_.period);
+  for (auto& samples : samples_)
+    samples.remove_below(case_.now - kKeptPeriods * case_.longest_period());
 }
 
 void InputCheck::unwire(CouplerSet couplers, ByteSpan area) const {
@@ -150,7 +151,7 @@ void InputCheck::judge_silence(const record::Scanned& scan) {
     if (!coupler.is_vital() || is_new) continue;
     unrefreshed_[index] = has_bit(scan.refreshed, index) ? 0 : unrefreshed_[index] + 1;
     const std::int64_t most =
-        std::max(coupler.watchdog, kLongestSilence) / case_.period + kSpareScans;
+        std::max(case_.longest_watchdog(index), kLongestSilence) / case_.period + kSpareScans;
     if (!scan.ran || unrefreshed_[index] <= most) continue;
     case_.found(Violation::forged_input, "{} ran on inputs that {} gave {} scans before",
                 describe(scan.scan), coupler.name, unrefreshed_[index]);

@@ -21,6 +21,11 @@ bool unite(IoMap& ours, const IoMap& other) {
   if (!extends(other, ours)) return false;
   IoMap both = other;
   std::ranges::copy(ours.couplers, both.couplers.begin());  // With the names that they began with.
+  put_settings(both, {.couplers = coupler_settings_of(ours)});
+  if (both.settings) {
+    both.settings->present.couplers = coupler_settings_of(both);
+    if (!ours.settings) both = as_built(std::move(both));
+  }
   both.removed = both.all() & ~ours.in_use();
   ours = std::move(both);
   return true;
@@ -56,8 +61,9 @@ void Lineage::add(const plant::Plant& later) {
         !unite(ours.io, controller.io)) {
       rebuilt.insert(index);
       later_wirings.emplace(index, controller.io);
-    } else if (controller.io.rewired() != ours.io.rewired()) {
-      rewirings.emplace(index, controller.io.rewired());
+    } else if (controller.io.rewired() != ours.io.rewired() ||
+               controller.io.settings != ours.io.settings) {
+      rewirings.emplace(index, controller.io);
     }
   }
 }

@@ -25,8 +25,8 @@ struct Lineage {
   std::multimap<std::uint32_t, IoMap> later_wirings;
   /// The controllers that a deploy removed, if only for a time.
   std::set<std::uint32_t> removed;
-  /// A controller, and an IoMap::rewired that it has had.
-  std::set<std::pair<std::uint32_t, CouplerSet>> rewirings;
+  /// By controller, other maps and settings that it has had while it ran.
+  std::multimap<std::uint32_t, IoMap> rewirings;
 };
 
 }  // namespace vplc::verify

@@ -63,20 +63,22 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   UsedScan used{.by = scan.scan,
                 .scan = note.scan,
                 .due = due,
-                .usual_age = 2 * feed.period + case_.period,
+                .usual_age = 2 * note.senders_period(feed) +
+                             case_.period_in({case_.now - case_.period, case_.now}),
                 .said_halted = note.halt != 0};
   bool timed_out = false;
   for (const st::Inlet& inlet : feed.inlets) {
     const st::InletState state = state_of(image, inlet);
-    timed_out = timed_out ||
-                (state == st::InletState::behind && note.halt == 0 && note.age > inlet.watchdog);
+    const Duration watchdog = note.watchdog(inlet, feed, case_.longest_period());
+    timed_out = timed_out || (state == st::InletState::behind && note.halt == 0 &&
+                              note.age > note.watchdog(inlet, feed, case_.period));
     if (scan.ran && inlet.vital && note.halt != 0 &&
         (note.halt & ~wire::Origin::kDiffers) < wire::Origin::kRehearsed + feed.ring) {
       case_.found(Violation::wrong_link, "{} ran on the old values of {}, which was halted",
                   describe(scan.scan), feed.name);
     }
     if (state != st::InletState::current || note.halt != 0) continue;
-    used.watchdog = std::min(used.watchdog.value_or(inlet.watchdog), inlet.watchdog);
+    used.watchdog = std::min(used.watchdog.value_or(watchdog), watchdog);
     used.values.push_back({&inlet.name, inlet.key, given_.at(inlet.own_key).digest});
   }
   if (timed_out && last.valid) last.lapses.push_back({due - note.age, due});

@@ -81,16 +81,18 @@ class Search {
     return indexes;
   }
 
-  /// A program's tasks are compiled for its period, which a later revision may have changed.
+  /// A program is compiled for its period and the tuning, which a later revision may have changed.
   void take_with_own_periods(const deploy::Revision& revision) {
     plant::Plant plant = *wants_.front().subject->plant;
     const plant::Plant later = deploy::plant_of(revision, plant, plant::seated_on({}));
-    bool differs = false;
+    bool differs =
+        std::exchange(plant.tuning.changes, later.tuning.changes) != later.tuning.changes;
     for (const std::uint32_t index : wanting()) {
       plant::Controller& ours = plant.controllers[index];
       const auto found = std::ranges::find(later.controllers, ours.id, &plant::Controller::id);
       if (found == later.controllers.end() || found->period == ours.period) continue;
       ours.period = found->period;
+      ours.io.settings.reset();
       differs = true;
     }
     if (differs) take(revision, plant);

@@ -210,6 +210,7 @@ void Reference::begin_run(ScanId from, Start start) {
     case_.found(Violation::wrong_start, "the first run did not start from the initial values");
   }
   take_image(*start.edition, std::move(start.image), from.cycle + 1);
+  case_.follow_settings();
   inputs_.run_began();
   links_.interrupt();
   counts_.began(image_, initial && runs_ == 0);
@@ -345,6 +346,12 @@ void Reference::run_scan(const Reported& reported) {
     const Duration passed = case_.period * (std::int64_t{scan.missed} + 1);
     paused_ += std::max(passed - (scan.time - *time_), Duration());
   }
+  if (time_ && scan.ran && ran_ && scan.missed == 0 && scan.time - *time_ != case_.period &&
+      (case_.edition->loaded.settings || reported.edition->loaded.settings)) {
+    case_.found(Violation::wrong_time, "the scan time moved {} in {}, at a period of {}",
+                format_duration(scan.time - *time_), describe(scan.scan),
+                format_duration(case_.period));
+  }
   time_ = scan.time;
   ran_ = scan.ran;
 
@@ -373,8 +380,7 @@ void Reference::run_scan(const Reported& reported) {
   judge_forces(scan);
   inputs_.note_differences(image_);
   replica::apply_forces(scan.forces, image_, [](Region) {});
-  if (scan.ran)
-    empty_overridden_queues(program, case_.controller.io, case_.couplers(), scan, image_);
+  if (scan.ran) empty_overridden_queues(program, case_.io(), case_.couplers(), scan, image_);
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
   if (!scan.ran) st::pass_over_scan(image_);
@@ -389,6 +395,7 @@ void Reference::run_scan(const Reported& reported) {
   clients_.scanned(head_, image_);
   links_.scanned(scan, image_);
   remember(reported);
+  case_.follow_settings();
   note_savable();
   ++case_.counts.scans;
   ++case_.counts.scans_checked;

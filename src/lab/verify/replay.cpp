@@ -171,7 +171,10 @@ Replayed run_chain(const History& history, const Subject& subject,
   }
   Bytes image(start.image.begin(), start.image.end());
   Bytes marks;
+  IoMap map = subject.controller->io;
   for (const record::Scanned* scan : chain) {
+    if (const Settings* settings = settings_of(*subject.controller, *edition))
+      put_settings(map, *settings);
     bool same = image.size() == edition->loaded.initial_image->size();
     if (same && std::exchange(running, scan->edition) != scan->edition) {
       const Edition* next = subject.find_edition(running.value);
@@ -183,7 +186,6 @@ Replayed run_chain(const History& history, const Subject& subject,
     }
     const st::Program& program = edition->program();
     marks.resize(image.size() / st::kLineBytes + 1);
-    const IoMap& map = subject.controller->io;
     if (same && scan->ran)
       empty_overridden_queues(program, map, map.driven_by(edition->loaded.rewired), *scan, image);
     same = same && run_scan(program, *scan, image, marks);

@@ -27,7 +27,10 @@ void Subject::add_edition(const plant::Loaded& loaded) {
 std::optional<std::uint32_t> Subject::host_at(Address lane) const {
   for (const std::uint32_t host : controller->seats) {
     const Address own = plant::lane_address(plant->hosts[host], *controller);
-    if (own == lane || plant->networks.twin(own) == lane) return host;
+    if (own != lane && plant->networks.twin(own) != lane) continue;
+    // A lineage has a host once for each address and number of cores that it has had.
+    return *std::ranges::find(controller->seats, plant->hosts[host].name,
+                              [&](std::uint32_t each) { return plant->hosts[each].name; });
   }
   return std::nullopt;
 }
@@ -81,9 +84,10 @@ std::vector<Subject> changing_subjects_of(const Lineage& lineage,
   for (std::size_t index = 0; index < changed.size(); ++index) {
     subjects[index].add_edition(changed[index]);
   }
-  for (const auto& [index, rewired] : lineage.rewirings) {
+  for (const auto& [index, io] : lineage.rewirings) {
     plant::Loaded loaded = subjects[index].editions.front().loaded;
-    loaded.rewired = rewired;
+    loaded.rewired = io.rewired();
+    loaded.settings = plant::changed_settings_of(io);
     subjects[index].add_edition(loaded);
   }
   return subjects;

@@ -57,7 +57,8 @@ std::vector<Subject> subjects_of(const plant::Plant& plant);
 /// The same. `lineage` must outlive them.
 std::vector<Subject> subjects_of(const Lineage& lineage);
 /// The same, where each controller that has a program in `changed` may be changed to it. Its
-/// first program may also drive any set of couplers that the lineage has for it.
+/// first program may also drive any set of couplers, and have any settings, that the lineage has
+/// for it.
 std::vector<Subject> changing_subjects_of(const Lineage& lineage,
                                           std::span<const plant::Loaded> changed);
 

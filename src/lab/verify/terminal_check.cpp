@@ -105,7 +105,8 @@ void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterato
                  ->id.cycle;
   }
   if (event.offset != 0) return;
-  if (const Duration age = event.time - newest->ended; age > map.watchdog + case_.period) {
+  if (const Duration age = event.time - newest->ended;
+      age > case_.longest_watchdog(event.device) + case_.longest_period()) {
     case_.found(Violation::stale_output, "{} took the outputs of {} {:.3f} ms after that scan",
                 map.name, describe(newest->id), to_ms(age));
   }
@@ -119,10 +120,11 @@ void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterato
 void TerminalCheck::judge_age(const Event& event, const PastScan& scan) {
   const Instant sampled = scan.sampled[event.device];
   if (sampled == kNever) return;
-  const DeviceMap& device = *case_.controller.io.device_of(event.device);
+  const Duration period = case_.period_in({sampled, event.time});
+  const DeviceMap& device = *case_.io().device_of(event.device);
   // A Modbus device is also read after each scan.
-  const Duration poll = device.enip ? device.poll : std::min(device.poll, case_.period);
-  deadlines_.aged({sampled, event.time}, kAgePeriods * case_.period + 2 * poll, 1);
+  const Duration poll = device.enip ? device.poll : std::min(device.poll, period);
+  deadlines_.aged({sampled, event.time}, kAgePeriods * period + 2 * poll, 1);
 }
 
 void TerminalCheck::went_safe(const Event& event, const Scans::const_iterator& end) {

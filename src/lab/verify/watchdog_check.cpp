@@ -9,12 +9,13 @@ namespace vplc::verify {
 void WatchdogCheck::judge_hold(std::size_t index, Instant time) {
   const Instant since = driving_since_[index];
   const CouplerMap& coupler = case_.coupler(index);
-  if (since == kNever || time - since <= coupler.watchdog) return;
-  const Instant expiry = since + coupler.watchdog;
+  const Duration watchdog = case_.longest_watchdog(index);
+  if (since == kNever || time - since <= watchdog) return;
+  const Instant expiry = since + watchdog;
   case_.found(
       case_.excused({since, expiry}) ? Violation::not_safe_when_lost : Violation::stale_output,
       "{} held its outputs for {:.3f} ms, and its watchdog time is {}", coupler.name,
-      to_ms(time - since), format_duration(coupler.watchdog));
+      to_ms(time - since), format_duration(watchdog));
 }
 
 void WatchdogCheck::applied(const record::Applied& frame) {
@@ -24,7 +25,7 @@ void WatchdogCheck::applied(const record::Applied& frame) {
     driving_since_[index] = frame.time;
     cycles_[index] = frame.scan.cycle;
     const CouplerMap& coupler = case_.coupler(index);
-    if (age > coupler.watchdog + case_.period) {
+    if (age > case_.longest_watchdog(index) + case_.longest_period()) {
       case_.found(Violation::stale_output, "{} applied {}, whose inputs were {:.3f} ms old",
                   coupler.name, describe(frame.scan), to_ms(age));
     }
@@ -54,8 +55,8 @@ void WatchdogCheck::finish(Instant end) {
   for (std::size_t index = 0; index < driving_since_.size(); ++index) {
     judge_hold(index, heard - case_.run.options.watchdog_grace);
   }
-  PeriodReport& report = case_.run.report.of_period(case_.period);
   for (const Trips& trips : trips_) {
+    PeriodReport& report = case_.run.report.of_period(case_.period_in(trips.time));
     if (trips.time.until > end) continue;
     std::uint64_t& count = case_.excused(trips.time) ? report.excused_trips : report.trips;
     for (const std::size_t index : Bits(trips.couplers)) {

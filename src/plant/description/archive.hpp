@@ -40,7 +40,8 @@ void visit_members(Part& part, auto& io) {
     auto& [originator, rpi, timeout, path, output_header, input_header] = part;
     io(originator, rpi, timeout, path, output_header, input_header);
   } else if constexpr (std::is_same_v<Type, IoMap>) {
-    auto& [couplers, segments, devices, added, removed] = part;
+    auto& [couplers, segments, devices, added, removed, settings] =
+        part;  // No outline needs those.
     io(couplers, segments, devices, added, removed);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,

@@ -32,6 +32,16 @@ std::string describe(const DeviceMap& device) {
   return text;
 }
 
+Build build_with(const Plant& plant, const Controller& controller, Duration period,
+                 bool stop_on_standby_loss) {
+  return {{"period", std::to_string(period.count())},
+          {"field", plant.fields[controller.field].name},
+          {"model", fmt::format("{} {}", controller.model.kind, controller.model.seed)},
+          // A second standby comes and goes while it runs.
+          {"standby rules",
+           fmt::format("{} {}", std::min(controller.standbys, 1U), stop_on_standby_loss)}};
+}
+
 }  // namespace
 
 Build build_of(const Plant& plant, const Controller& controller) {
@@ -52,18 +62,16 @@ Build build_of(const Plant& plant, const Controller& controller) {
   const CouplerSet& removed = controller.io.removed;
   if (removed != 0) couplers += fmt::format("without {}", removed.word(0));
   if (!removed.is_narrow()) couplers += fmt::format(" {}", removed.word(1));
-  Build build = lasting_build_of(plant, controller);
+  Build build = build_with(plant, controller, controller.period, controller.stop_on_standby_loss);
   build["couplers"] = std::move(couplers);
   return build;
 }
 
 Build lasting_build_of(const Plant& plant, const Controller& controller) {
-  return {{"period", std::to_string(controller.period.count())},
-          {"field", plant.fields[controller.field].name},
-          {"model", fmt::format("{} {}", controller.model.kind, controller.model.seed)},
-          // A second standby comes and goes while it runs.
-          {"standby rules", fmt::format("{} {}", std::min(controller.standbys, 1U),
-                                        controller.stop_on_standby_loss)}};
+  const auto& history = controller.io.settings;
+  return build_with(
+      plant, controller, controller.first_period(),
+      history ? history->first.stop_on_standby_loss : controller.stop_on_standby_loss);
 }
 
 Build build_of(const Plant& plant, const Host& host) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.hpp"
+#include "base/settings.hpp"
 
 namespace vplc::plant {
 
@@ -92,10 +92,5 @@ struct Flow {
   /// What a second of it adds to a receiver's records.
   double recorded_bytes = 0;
 };
-
-/// Covers a value's greatest age, and a period more for a takeover at either end.
-constexpr Duration shortest_link_watchdog(Duration sender, Duration receiver) {
-  return 2 * sender + receiver + std::max(sender, receiver);
-}
 
 }  // namespace vplc::plant

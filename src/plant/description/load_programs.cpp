@@ -220,6 +220,10 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   return programs;
 }
 
+std::shared_ptr<const Settings> changed_settings_of(const IoMap& io) {
+  return io.settings ? std::make_shared<Settings>(io.settings->present) : nullptr;
+}
+
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers) {
   std::map<std::pair<ProgramPointer, std::vector<std::string>>, std::shared_ptr<const Bytes>>
@@ -245,7 +249,7 @@ std::vector<Loaded> load_programs(const Plant& plant,
       os::share_zero_pages(bytes);
       image = std::make_shared<Bytes>(std::move(bytes));
     }
-    loaded.push_back({program, image, controller.io.rewired()});
+    loaded.push_back({program, image, controller.io.rewired(), changed_settings_of(controller.io)});
   }
   return loaded;
 }

@@ -14,8 +14,6 @@ namespace {
 
 constexpr std::uint32_t kMaxAreaBytes = 65'536;
 constexpr Duration kLongestWatchdog = std::chrono::minutes(10);
-/// A takeover must fit between two exchanges, as a successor counts them.
-constexpr int kDirectWatchdogPeriods = 6;
 
 std::optional<std::uint32_t> parse_count(std::string_view text, std::uint32_t most) {
   const auto count = parse_number<std::uint32_t>(text);

@@ -26,6 +26,11 @@ constexpr int kStepsPerPeriod = 8;
 /// Fewer may be a stall.
 constexpr int kOverrunsToHalt = 3;
 
+std::uint16_t steps_until(Instant time, Instant from, const Context& context) {
+  return std::min<std::int64_t>((time - from) / (context.spec.period / kStepsPerPeriod) + 1,
+                                UINT16_MAX);
+}
+
 }  // namespace
 
 Devices::Devices(Context& context)
@@ -47,6 +52,27 @@ void Devices::reserve() {
                                 .watchdog = map.watchdog,
                                 .lease_length = Lease::length(orders_.period)}});
   }
+}
+
+void Devices::follow_settings() {
+  const IoMap& io = context_.spec.io;
+  lease_.set_period(context_.spec.period, context_.pace());
+  orders_.period = context_.pace();
+  orders_.io = std::make_shared<IoMap>(io);
+  for (std::size_t number = 0; number < seen_.size(); ++number) {
+    device::Orders& orders = orders_.devices[number].orders;
+    const Duration watchdog = io.couplers[number].watchdog;
+    if (has_bit(valid_, number) && watchdog > orders.watchdog)
+      seen_[number].stale_at += watchdog - orders.watchdog;
+    orders.watchdog = watchdog;
+    orders.poll = io.device_of(number)->poll;
+    orders.lease_length = Lease::length(orders_.period);
+  }
+}
+
+void Devices::recount(Image& image, Instant began) const {
+  for (const std::size_t number : Bits(valid_))
+    image.set(image.valid_for(number), steps_until(seen_[number].stale_at, began, context_));
 }
 
 void Devices::inherit(const Image& image, const ScanFacts& scan) {
@@ -205,9 +231,7 @@ void Devices::judge(Image& image, std::size_t number, DeviceRecord& record,
     record.lock(scan.scan);
     if (record.is_driven != 0) record.news |= kStatusTripped;
   }
-  const std::int64_t steps =
-      serves ? (seen.stale_at - scan.began) / (context_.spec.period / kStepsPerPeriod) + 1 : 0;
-  image.set(image.valid_for(number), std::min<std::int64_t>(steps, UINT16_MAX));
+  image.set(image.valid_for(number), serves ? steps_until(seen.stale_at, scan.began, context_) : 0);
 }
 
 void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record, bool is_new,

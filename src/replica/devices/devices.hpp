@@ -22,6 +22,10 @@ class Devices {
 
   /// Makes room for every device of the seat.
   void reserve();
+  /// The context has other settings in force.
+  void follow_settings();
+  /// Ledger::valid_for counts parts of a period, so the scan that changes that counts them again.
+  void recount(Image& image, Instant began) const;
 
   // The steps of a scan, in order. `take` may be repeated once the image has been undone.
 

@@ -13,7 +13,13 @@ namespace vplc::replica {
 
 class Lease {
  public:
-  explicit Lease(Duration period) : length_(length(period)), wait_(length_ + margin(period)) {}
+  explicit Lease(Duration period) { set_period(period, period); }
+
+  /// It holds from the held scan on. Leases of other copies may still be of the `longest`.
+  void set_period(Duration period, Duration longest) {
+    length_ = length(period);
+    wait_ = length(longest) + margin(longest);
+  }
 
   static Duration length(Duration period) { return period * 23 / 20; }
   /// Between two writers. It is for a request to arrive in, and for clocks to differ by.
@@ -22,11 +28,13 @@ class Lease {
   /// This copy computes the scan.
   void begin(ScanId scan, Instant now) {
     own_ = scan;
-    offered_ = now + length_;
+    began_ = now;
   }
   [[nodiscard]] bool is_own(ScanId scan) const { return scan == own_; }
   /// The scan is secure. False if that gives nothing new.
-  bool renew(ScanId scan) { return is_own(scan) && std::exchange(until_, offered_) != offered_; }
+  bool renew(ScanId scan) {
+    return is_own(scan) && std::exchange(until_, began_ + length_) != began_ + length_;
+  }
   /// It has just taken a scan from another copy, or from its disk.
   void take(Instant now) {
     writes_from_ = now + wait_;
@@ -39,10 +47,10 @@ class Lease {
   [[nodiscard]] Instant writes_from() const { return writes_from_; }
 
  private:
-  Duration length_;
-  Duration wait_;
+  Duration length_{};
+  Duration wait_{};
   ScanId own_;
-  Instant offered_;
+  Instant began_;
   Instant until_ = Instant::min();
   Instant writes_from_ = kNever;
 };

@@ -88,7 +88,8 @@ void Delivery::offer(const Image& image, ByteView rehearsed, bool captured,
                             std::max(origin.halt, origin_.halt) < wire::Origin::kRehearsed;
   const bool changed = refresh(image, rehearsed, follows_last);
   const std::uint64_t halt = origin.halt | (differs_ ? wire::Origin::kDiffers : 0);
-  const bool is_news = changed || !same_term || halt != origin_.halt;
+  const bool is_news =
+      changed || !same_term || halt != origin_.halt || origin.period_us != origin_.period_us;
   origin_ = origin;
   origin_.halt = halt;
   if (changed || !same_term) begin_transfer();
@@ -207,6 +208,7 @@ void Delivery::send(std::size_t fragment) {
                       .blocks = blocks.written(),
                       .kept = kept_};
   values.origin.began += clock_lead_;
+  values.origin.pack();
   context_->services.outbox.post(channel_, receiver_, values);
   if (relay_ == wire::kNoSeat) return;
   values.onward = {receiver_, lane_};

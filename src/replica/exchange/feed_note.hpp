@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/settings.hpp"
 #include "st/links.hpp"
 #include "wire/ids.hpp"
 
@@ -12,9 +13,20 @@ struct FeedNote {
   /// The newest wire::Origin that a scan has used. Nothing until there is one.
   wire::ScanId scan;
   Duration run_began{};
-  std::uint64_t halt = 0;
+  std::uint32_t halt = 0;
+  std::uint32_t period_us = 0;
   /// From the start of that scan until the receiver's own was due, at most.
   Duration age{};
+
+  [[nodiscard]] Duration senders_period(const st::Feed& feed) const {
+    return period_us != 0 ? std::chrono::microseconds(period_us) : feed.period;
+  }
+  /// The two ends of a link change their periods at different times. Meanwhile its watchdog is at
+  /// least the default for those that they have.
+  [[nodiscard]] Duration watchdog(const st::Inlet& inlet, const st::Feed& feed,
+                                  Duration own_period) const {
+    return std::max(inlet.watchdog, shortest_link_watchdog(senders_period(feed), own_period));
+  }
 
   static FeedNote in(ByteView image, const st::Feed& feed) {
     FeedNote note;

@@ -128,7 +128,7 @@ bool Inflow::advance(FeedNote& note, const Intake& intake, const ScanInput& inpu
   const wire::Origin& origin = intake.origin();
   if (!origin.scan || !may_succeed(origin, note.scan, note.run_began, note.age)) return false;
   const Duration age = input.due + missed - origin.began;
-  note = {origin.scan, origin.run_began, origin.halt,
+  note = {origin.scan, origin.run_began, static_cast<std::uint32_t>(origin.halt), origin.period_us,
           origin.scan == note.scan ? std::min(age, note.age) : age};
   return true;
 }
@@ -166,7 +166,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     const bool is_needed =
         inlet.vital || (has_none && inlet.is_needed_to_start() && intake.ring() == 0);
     const bool runs = note.halt == 0 || (is_needed && has_no_cause);
-    const bool fresh = note.age <= inlet.watchdog;
+    const Duration watchdog = note.watchdog(inlet, feed, context_.pace());
+    const bool fresh = note.age <= watchdog;
     InletState state = before;
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
@@ -200,7 +201,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
       continue;
     }
     const bool halts = state == InletState::unheard || note.halt != 0 || waits ||
-                       ledger.unrun != 0 || note.age > inlet.watchdog + kPatienceWithSilence;
+                       ledger.unrun != 0 || note.age > watchdog + kPatienceWithSilence;
     const bool passes_on = ring != 0 && fresh && state == InletState::behind;
     if (halts) halt_at(passes_on ? note.halt + 1 : 1);
   }

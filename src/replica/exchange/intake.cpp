@@ -28,7 +28,6 @@ Intake::Intake(Context& context, const st::Feed& feed)
     : context_(&context),
       sender_(feed.sender),
       period_(feed.period),
-      quiet_(context.timing.period > 4 * period_ ? context.timing.period / 4 : Duration()),
       list_(list_of(feed)),
       ticket_(context.services.draw()) {
   std::size_t size = 0;
@@ -48,7 +47,12 @@ bool Intake::fits(const st::Feed& feed) const {
     list(wanted);
     list.require(wanted.key.value == inlet.key);
   }
-  return feed.sender == sender_ && feed.period == period_ && list.complete();
+  return feed.sender == sender_ && list.complete();
+}
+
+Duration Intake::quiet() const {
+  const Duration own = context_->timing.period;
+  return own > 4 * period_ ? own / 4 : Duration();
 }
 
 void Intake::find_sender() {
@@ -104,7 +108,7 @@ bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
     return true;
   }
   if (!values.relayed) heard_straight_at_ = arrived;
-  if (!values.relayed || heard_straight_at_ < arrived - 2 * period_ - quiet_) {
+  if (!values.relayed || heard_straight_at_ < arrived - 2 * period_ - quiet()) {
     source_ = values.senders_seat;
   }
   const bool is_last = values.fragment + 1 == values.fragments;
@@ -128,9 +132,11 @@ bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
   }
   const Instant known = values.origin.scan == origin_.scan ? origin_.began : Instant::min();
   origin_ = values.origin;
+  origin_.unpack();
+  if (origin_.period_us != 0) period_ = std::chrono::microseconds(origin_.period_us);
   origin_.began = std::max(known, std::min(origin_.began, arrived));
   if (arrived < overdue_at()) tries_ = 0;
-  const Duration routine = kPeriodsPerAcknowledgement * std::max(period_, quiet_);
+  const Duration routine = kPeriodsPerAcknowledgement * std::max(period_, quiet());
   if (values.fragments > 1 || values.blocks.size() > kMostBytesToRepeat || !same_stream ||
       arrived - routine >= acknowledged_at_) {
     acknowledge(epoch);
@@ -167,7 +173,7 @@ wire::Want Intake::want(Epoch epoch) const {
           .ticket = ticket_,
           .lane = context_->address(),
           .asked = context_->now(),
-          .quiet = quiet_,
+          .quiet = quiet(),
           .stream = stream_,
           .version = version_,
           .missing = ByteView(transfer_.missing).first((transfer_.fragments + 7) / 8)};
@@ -182,7 +188,7 @@ void Intake::acknowledge(Epoch epoch) {
 }
 
 Instant Intake::overdue_at() const {
-  return origin_.scan ? origin_.began + period_ * 7 / 4 + quiet_ : Instant::min();
+  return origin_.scan ? origin_.began + period_ * 7 / 4 + quiet() : Instant::min();
 }
 
 Instant Intake::deadline(Epoch epoch) const {

@@ -73,6 +73,8 @@ class Intake {
   /// True once the transfer is whole, and applied.
   bool gather(const wire::Values& values);
   const wire::Pieces& pieces();
+  /// For wire::Want::quiet.
+  [[nodiscard]] Duration quiet() const;
   [[nodiscard]] Instant overdue_at() const;
   void acknowledge(Epoch epoch);
   [[nodiscard]] wire::Want want(Epoch epoch) const;
@@ -80,8 +82,8 @@ class Intake {
   Context* context_;
   std::uint32_t sender_;
   std::uint32_t ring_ = 0;
+  /// The sender's.
   Duration period_;
-  Duration quiet_;
   Bytes list_;
   std::uint32_t ticket_;
   /// By the sender's seat. Nothing for one that has no address.

@@ -27,7 +27,9 @@ void Samples::reserve() {
     }
     segments_[post].entries.reserve(most_bytes);
   }
-  for (const CouplerMap& coupler : std::span(couplers).subspan(validity_.size())) {
+  validity_.clear();
+  vital_ = needed_to_start_ = 0;
+  for (const CouplerMap& coupler : couplers) {
     if (coupler.is_vital()) vital_ |= only(validity_.size());
     if (coupler.is_needed_to_start()) needed_to_start_ |= only(validity_.size());
     validity_.push_back(coupler.watchdog / context_.spec.period /
@@ -44,6 +46,23 @@ std::uint16_t Samples::aged(const Image& image, std::size_t coupler, std::uint32
   const std::int64_t step = periods_per_step(coupler);
   const std::int64_t into_step = image.ledger().clock() / context_.spec.period % step;
   return std::max<std::int64_t>(image.valid_for(coupler) - (into_step + missed + 1) / step, 0);
+}
+
+Samples::Ages Samples::ages(const Image& image) const {
+  Ages all{};
+  for (const std::size_t coupler : Bits(context_.spec.io.all())) {
+    all[coupler] = (validity_[coupler] - image.valid_for(coupler)) * periods_per_step(coupler) *
+                   context_.spec.period;
+  }
+  return all;
+}
+
+void Samples::recount(Image& image, const Ages& ages) const {
+  for (const std::size_t coupler : Bits(context_.spec.io.all())) {
+    if (image.valid_for(coupler) == 0) continue;
+    const std::int64_t steps = ages[coupler] / (periods_per_step(coupler) * context_.spec.period);
+    image.set(image.valid_for(coupler), std::max<std::int64_t>(validity_[coupler] - steps, 1));
+  }
 }
 
 bool Samples::on_answer(const wire::Answer& heard, const Image& image, Cycle cycle,

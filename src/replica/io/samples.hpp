@@ -78,6 +78,11 @@ class Samples {
   /// Whether `take` would end the validity of some coupler's inputs.
   [[nodiscard]] bool would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
                                  Instant now) const;
+  /// Ledger::valid_for counts periods. So when the settings change, it is worked out again from how
+  /// old each coupler's inputs were.
+  using Ages = std::array<Duration, kMaxCouplersPerController>;
+  [[nodiscard]] Ages ages(const Image& image) const;
+  void recount(Image& image, const Ages& ages) const;
   /// These two are st::InputDifferences' `put_back`, and its `note` for the edition's couplers.
   void put_back(Image& image) const;
   void note_differences(Image& image) const;

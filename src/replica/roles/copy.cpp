@@ -48,7 +48,21 @@ Instant Copy::outputs_due() const {
   return timetable().outputs;
 }
 
+void Copy::follow_settings() {
+  if (context.follows(ledger()) ||
+      !context.follow(context.edition_of(ledger()), ledger().former_period_us)) {
+    return;
+  }
+  samples.reserve();
+  if (context.devices != nullptr) context.devices->follow_settings();
+  usual_wait = std::min(usual_wait, context.timing.period / 4);
+  scan_allowance = std::min(scan_allowance, context.timing.period);
+}
+
 void Copy::advance(ScanId scan) {
+  follow_settings();
+  context.approach_lead();
+  if (wire::seat_of(scan.epoch) != context.spec.seat) former_period_ends = kNever;
   postponed = {};
   siblings_cycle = 0;
   context.services.spare_effort.earn(1 + context.spec.io.segments.size());

@@ -132,6 +132,8 @@ struct Copy {
 
   /// Makes room for every edition of the seat.
   void reserve();
+  /// Puts the settings of the image in force, if they are not.
+  void follow_settings();
   /// The image now holds `scan`.
   void advance(ScanId scan);
   /// It holds every scan that was released before this epoch, and has no sibling in it yet.
@@ -216,6 +218,8 @@ struct Copy {
   /// When the period after the held scan's began, or kNever before a run's first. `due` follows
   /// whichever primary spoke last, and moves on while no scan may run. Time and ages go by this.
   Instant beat = kNever;
+  /// When Ledger::former_period_us may be cleared. kNever until this copy has made a scan.
+  Instant former_period_ends = kNever;
   /// How long other scans usually delay its record, by coming first or by sharing its round.
   Duration usual_wait{};
   /// Nearly all scans take less than this.

@@ -226,7 +226,11 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
     const bool needed = copy_.context.spec.io.couplers[coupler].is_needed_to_start();
     hold = std::max(hold, needed ? Clients::Hold::to_its_end : Clients::Hold::for_half_its_time);
   }
-  return clients_.hold_changes(copy_.ledger(), newest, hold, now) ? joining : 0;
+  const Duration period = copy_.context.settings_of(newest).period;
+  if (!notifier_.is_ready_for(period)) hold = Clients::Hold::to_its_end;
+  if (!clients_.hold_changes(copy_.ledger(), newest, hold, now)) return 0;
+  notifier_.await_period(period);
+  return joining;
 }
 
 /// Couplers that are about to be added, or have just been removed, get no frame to answer.
@@ -419,7 +423,7 @@ void Primary::release(Instant now) {
   frames_ = Frames::sent;
   postpone_at_ = std::max(sent_at, copy_.due) + timing.suspicion / 2;
   if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, sent_at)) {
-    copy_.context.activity.count_gap(*gap, timing.period);
+    copy_.context.activity.count_gap(*gap, copy_.context.pace());
   }
   if (paired) succession_.on_release(sent_at, now);
 }

@@ -6,6 +6,7 @@
 #include "replica/exchange/exchange.hpp"
 #include "replica/io/overridden_inputs.hpp"
 #include "replica/roles/long_scan.hpp"
+#include "replica/roles/pace.hpp"
 #include "replica/roles/time_of_day.hpp"
 #include "st/halt_mark.hpp"
 
@@ -202,6 +203,8 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   copy.samples.note_differences(image);
   if (context.exchange != nullptr) context.exchange->note_differences(image, input);
   if (context.devices != nullptr) context.devices->end_scan(image, input);
+  if (!context.follows(ledger) || ledger.former_period_us != 0) [[unlikely]]
+    change_pace(copy, input.due + context.timing.period * std::int64_t{input.missed}, now);
   input.ended = context.now();
   update_allowance(copy, input.ended - now);
   if (context.services.observer != nullptr) context.services.observer->scanned(input);

@@ -4,6 +4,7 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/calls/stop_order.hpp"
+#include "replica/roles/pace.hpp"
 #include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 #include "st/lost_scans.hpp"
@@ -627,6 +628,7 @@ std::optional<Launch> Starter::launch() {
                           edition.initial_image->end());
   }
   ledger.edition = edition.id;
+  ledger.former_period_us = former_period_at_start(context_);
   obey_holds(ledger);
   ledger.move = spec.past.move;
   if (context_.members.are_known())

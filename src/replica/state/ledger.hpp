@@ -95,12 +95,13 @@ struct Ledger {
   std::uint8_t follows_doubt = 0;
   /// The level in force for this controller. It never goes down within a run.
   Level level = Level::k0_7;
-  /// The sets of `members`. Both are 0 until a primary of this run has stated them.
+  /// Release 0.7.0 has `level` and the next three as the upper bytes of `follows_doubt`, and clears
+  /// them. The two are the sets of `members`, and 0 until a primary of this run has stated them.
   std::uint8_t member_seats = 0;
   std::uint8_t former_seats = 0;
-  /// Release 0.7.0 has these, the two sets and `level` as the upper bytes of `follows_doubt`, and
-  /// clears them.
-  std::array<std::uint8_t, 4> spare{};
+  /// Unless 0, the controller has had this longer period so lately that a lease of that length may
+  /// still run. See roles/pace.hpp.
+  std::uint32_t former_period_us = 0;
 
   [[nodiscard]] wire::Members members() const {
     wire::Members list{.seats = member_seats, .former = former_seats};

@@ -173,7 +173,8 @@ class FolderTest(DeployCase):
         source.write_text(text)
         self.run_vplc("force", self.plant, self.name, "--release-all")
         description = self.plant.read_text()
-        self.plant.write_text(description.replace('period = "100ms"', 'period = "90ms"'))
+        self.plant.write_text(description.replace('period = "100ms"', 'period = "100ms"\n'
+                                                  "model_seed = 2"))
         self.assertIn("is running. Stop it first", self.deploy("--accept-loss", status=1))
         self.plant.write_text(description)
         self.assertFalse((self.folder / "revisions").exists())

@@ -36,7 +36,7 @@ class HaltTest(GuardCase):
         self.begin()
         self.run_vplc("coupler", self.plant, "steady", "c0", "off")
         self.wait_for_state("stopped")
-        self.lines["steady"]["period"] = "60ms"
+        self.lines["steady"]["seed"] = 2
         self.assertIn("steady only waits", self.deploy(status=1))
 
     def test_a_controller_that_comes_back_is_stopped_however_it_left(self):

@@ -58,6 +58,7 @@ class DrillTest(PlantCase):
             self.assertEqual(checked, len(self.controllers) + 1)
             self.assertEqual(report["coupler_changes"], 2)
             self.assertEqual(report["holes"], [])
+            self.assertIn(50, [period["period_ms"] for period in report["periods"]])
         trace = self.trace(record)
         cycles = {
             coupler: {int(row["cycle"]) for row in rows if row["event"] == "applied"}

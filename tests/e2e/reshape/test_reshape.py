@@ -51,6 +51,7 @@ class ReshapeCase(PlantCase):
             text += f'[[controller]]\nname = "{name}"\nprogram = "counter.st"\nmodel = "loopback"\n'
             text += f'period = "{line.get("period", "50ms")}"\n'
             text += f'watchdog = "{line["watchdog"]}"\n' if "watchdog" in line else ""
+            text += f"model_seed = {line['seed']}\n" if "seed" in line else ""
             text += f"hosts = {json.dumps(line['hosts'])}\n" if "hosts" in line else ""
             text += f"standbys = {line['standbys']}\n" if "standbys" in line else ""
             text += f'[[controller.segment]]\naddress = "{net}100:{4200 + line["port"]}"\n'
@@ -296,12 +297,12 @@ class UpTest(ReshapeCase):
         self.assertEqual(self.interrupt(up), 0)
         self.verify(self.folder / "record")
 
-    def test_only_a_stopped_plant_changes_an_address(self):
+    def test_a_stopped_plant_changes_the_address_of_a_host_that_is_not_drained(self):
         up = self.up()
         self.deploy()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
         self.hosts["c"] = 9
-        self.assertIn("only a stopped plant can change the address of c", self.deploy(status=1))
+        self.assertIn("c is in service. Empty it first", self.deploy(status=1))
         self.assertIn("some hosts answer", self.deploy("--stopped", status=1))
         self.assertEqual(self.interrupt(up), 0)
         self.assertIn("add --stopped", self.deploy(status=1))

@@ -1,0 +1,38 @@
+# A new period with no stop
+
+## The problem
+
+A new period, `watchdog` or `on_standby_loss` took a stop, a deploy, a resume and a start: 0.6 s in a script, with outputs safe and all variables lost but the retained. A host's `cores` and `address`, and `[tuning]`, stopped the whole plant.
+The cause was one in each case. These values were part of what a run *is*: of the fingerprint that seats compare, of the terms by which a host keeps a seat, and of the identity by which a host and a field agree on a coupler.
+
+## The rule
+
+**Settings belong to the edition, and identity goes by the first settings.** An edition already changed in one replicated scan, survived any fault, was finished by the hosts and could be rolled back.
+
+| Option | Result |
+|---|---|
+| Take the settings out of the fingerprint and the identities | Needs two forms of each while hosts of 0.7.0 are there. Hosts could no longer tell a rebuilt controller from the one that they have, and the documented `stop`, `deploy`, `resume` would fail at the resume |
+| A fingerprint for each edition | Mends the seats, but not the field. One that took a new `watchdog` before the primary would have had its couplers taken for others, and the line would halt |
+| Each host takes the period when it gets the revision | A takeover would go back and forth, and the leases would not hold |
+| **The revision keeps the first settings beside the present** | Chosen. A controller that has had no change has the ids, fingerprints and messages of 0.7.0, so the only gate is one `if` in the plan |
+
+The history lies in the stored map of couplers, which the revision, the field and the checker all had already.
+
+## What the period touches
+
+| Part | Danger | Answer |
+|---|---|---|
+| Couplers, longer period | The first long gap trips them | The change waits until each segment has answered with the new period. Notices and their tag were there already, for a field that had missed a deploy |
+| Couplers, shorter period | The field gets the revision first, or a notice overtakes the scan | A segment changes its period only by notices, and those name the longer one for a while |
+| Leases | A successor waits 1.4 short periods, while a lease of 1.15 long ones runs | The state keeps the former period. `spec/periods` finds two writers without that, without the wait before it is cleared, and without it at a forced resume |
+| Ages of inputs | They are counted in periods | The scan of the change counts them again |
+| Links | The two ends change at different times | The sender says its period. An order of the two changes cannot work, since two controllers that follow each other would each wait for the other |
+
+A first idea was to count the former period down by scans. Scans that are late run back to back, so that bounds no real time. A primary now clears it by its own clock.
+
+## What was left
+
+- **The thread.** A seat's lane is its address, and its class decides that. A controller keeps its class, so one that goes from 100 ms to 2 ms shares a thread with slow scans. Moving it needs a class for each seat, and a move of each copy in turn.
+- **An adapter's RPI and timeout** are fixed when its connection opens, and a new one drops its outputs. Keeping a longer timeout than the description gives would leave outputs on for longer after the death of all hosts, so the deploy refuses, and says what keeps them.
+- **`safe`, `stay_safe`, `latch` and a device's blocks** stay part of a coupler's identity. That is the only thing which shows that a field has missed a change of them, and a wrong safe value is worse than two deploys.
+- **`field` and `model`** restart the couplers, which go safe in any case.

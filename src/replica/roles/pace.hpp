@@ -1,0 +1,21 @@
+// How a running controller goes from one period to another. spec/periods has the model.
+//
+// The scan that changes the edition still belongs to the old period: it is due by that, and moves
+// the program's time on by that. The next is due one new period later.
+//  - A longer period begins only once the couplers wait for it. See Notifier::await_period.
+//  - After a shorter one has begun, watchdogs and leases go on allowing for the longer, by
+//    Ledger::former_period_us, until every lease of that length has ended.
+#pragma once
+
+#include "replica/roles/copy.hpp"
+
+namespace vplc::replica {
+
+/// For the primary, at the end of a scan that began at that time. Its period began at `beat`.
+void change_pace(Copy& copy, Instant beat, Instant began);
+
+/// For Ledger::former_period_us of a run that begins with the seat's newest edition. A primary of
+/// the last run may be out of reach, with a lease by another.
+std::uint32_t former_period_at_start(const Context& context);
+
+}  // namespace vplc::replica

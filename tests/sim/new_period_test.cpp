@@ -1,0 +1,242 @@
+// A running controller takes another period, and other settings. The families `tempo` and `rubato`
+// add random faults.
+#include <fmt/core.h>
+
+#include "host/spec.hpp"
+#include "scenario.hpp"
+#include "stock_line.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Request;
+
+constexpr Duration kFirst = 10ms;
+
+/// Its one other program is that of the controller, with these settings.
+Setup with_settings(Setup setup, std::shared_ptr<const Settings> settings,
+                    std::uint32_t controller = 0) {
+  setup.other_programs = {setup.programs[controller]};
+  setup.other_programs[0].settings = std::move(settings);
+  return setup;
+}
+
+Setup with_period(const Setup& setup, Duration period) {
+  return with_settings(setup, settings_at(setup.plant.controllers[0], period));
+}
+
+/// The steps of a deploy to the first controller.
+class Change {
+ public:
+  explicit Change(World& world)
+      : world_(world), from_(world.setup().programs[0]), to_(world.setup().other_programs[0]) {}
+
+  void turn_back() { std::swap(from_, to_); }
+
+  void tell_hosts() {
+    const std::size_t couplers = world_.setup().plant.controllers[0].io.couplers.size();
+    for (std::uint32_t i = 0; i < world_.host_count(); ++i)
+      world_.host(i).install({to_, from_, couplers, 0});
+    world_.run_for(kFirst);
+  }
+
+  void ask() {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::write;
+      request.id = world_.random().next() | 1;
+      request.edition = host::edition_of(from_).id;
+      request.change = {host::edition_of(to_).id,
+                        st::plan_online_change(*from_.program, *to_.program)};
+    };
+    world_.host(world_.primary(0).value_or(0)).submit({0, prepare, 1s, [](Outcome, const Request&) {
+                                                       }});
+  }
+
+  [[nodiscard]] bool is_made() const {
+    return world_.status(0).edition == host::edition_of(to_).id;
+  }
+
+  /// Asks again and again, as a deploy does.
+  bool finish() {
+    for (int tries = 0; tries < 4 && !is_made(); ++tries) {
+      ask();
+      world_.run_until([&] { return is_made(); }, 1s);
+    }
+    return is_made();
+  }
+
+  bool make() {
+    tell_hosts();
+    return finish();
+  }
+
+ private:
+  World& world_;
+  plant::Loaded from_;
+  plant::Loaded to_;
+};
+
+Shape shape_with(std::uint32_t standbys) {
+  return {.hosts = 4, .standbys = standbys, .period = kFirst, .clients = 0};
+}
+
+/// It counts no pulses, since a longer period has too few scans for them.
+struct Retimed : Scenario {
+  Retimed(Duration period, std::uint32_t standbys = 2, std::uint64_t seed = 1)
+      : Retimed(shape_with(standbys),
+                with_period(small_plant(shape_with(standbys), seed), period)) {}
+  Retimed(const Shape& plant_shape, sim::Setup setup) : Scenario(plant_shape, std::move(setup)) {}
+
+  wire::Cycle scans_in(Duration time) {
+    const wire::Cycle before = world.status(0).cycle;
+    world.run_for(time);
+    return world.status(0).cycle - before;
+  }
+
+  Change change{world};
+};
+
+TEST(NewPeriod, AppliesInOneScanAndCanBeUndone) {
+  for (const Duration period : {1ms, 9ms, 11ms, 40ms, 250ms}) {
+    Retimed plant(period);
+    plant.demand_every_cycle();
+    for (const Duration next : {period, kFirst, period}) {
+      ASSERT_TRUE(plant.change.make());
+      EXPECT_NEAR(plant.scans_in(40 * next), 40, 1) << format_duration(next);
+      plant.change.turn_back();
+    }
+    EXPECT_EQ(plant.machine().trips(), 0);
+    EXPECT_EQ(plant.count(Milestone::claimed), 0);
+    EXPECT_EQ(plant.world.auditor().flagged_outputs(), 0);
+  }
+}
+
+TEST(NewPeriod, SurvivesTheDeathOfAnyCopyAfterAnyDatagram) {
+  for (const Duration period : {2ms, 12ms, 100ms}) {
+    for (const std::uint32_t standbys : {1, 2}) {
+      for (std::uint32_t victim = 0; victim <= standbys; ++victim) {
+        for (std::uint32_t datagrams = 0; datagrams < 16; ++datagrams) {
+          SCOPED_TRACE(fmt::format("{} {} h{} {}", to_ms(period), standbys, victim, datagrams));
+          Retimed plant(period, standbys, datagrams + 1);
+          plant.demand_every_cycle();
+          plant.change.tell_hosts();
+          plant.change.ask();
+          plant.host(victim).crash_after(datagrams);
+          plant.world.run_for(10 * std::max(period, kFirst));
+          EXPECT_TRUE(plant.change.finish());
+          EXPECT_TRUE(plant.becomes_healthy());
+          EXPECT_EQ(plant.machine().trips(), 0);
+        }
+      }
+    }
+  }
+}
+
+TEST(NewPeriod, ALongerOneWaitsUntilEverySegmentHasHeardOfIt) {
+  Retimed plant(100ms);
+  plant.world.cut(carrying(wire::Kind::notice), 500ms);
+  plant.change.tell_hosts();
+  plant.change.ask();
+  plant.world.run_for(400ms);
+  EXPECT_FALSE(plant.change.is_made());
+  EXPECT_TRUE(plant.change.finish());
+  plant.world.run_for(1s);
+  EXPECT_EQ(plant.machine().trips(), 0);
+}
+
+TEST(NewPeriod, TheWatchdogOfAShorterOneHoldsTwoOldPeriodsLater) {
+  Retimed plant(2ms);
+  ASSERT_TRUE(plant.change.make());
+  plant.world.run_for(2 * kFirst + 6ms);
+  plant.world.excuse_deadlines();
+  plant.judged = false;
+  for (std::uint32_t host = 0; host < 4; ++host) plant.host(host).crash();
+  plant.world.run_for(4100us);
+  EXPECT_TRUE(plant.machine().safe());
+}
+
+TEST(NewPeriod, AnotherMakersCouplerTakesAnyThatItsWatchdogCovers) {
+  const Shape shape = shape_with(2);
+  for (const auto& [period, fits] : {std::pair{2ms, true}, {25ms, true}, {26ms, false}}) {
+    sim::Setup setup = small_plant(shape, 1);
+    setup.has_foreign_couplers = true;
+    plant::Controller& controller = setup.plant.controllers[0];
+    for (CouplerMap& coupler : controller.io.couplers) coupler.watchdog = 50ms;
+    const auto settings = std::make_shared<Settings>(controller.settings());
+    settings->period = period;
+    Retimed plant(shape, with_settings(setup, settings));
+    EXPECT_EQ(plant.change.make(), fits);
+    plant.host(0).crash();
+    plant.world.run_for(1s);
+    EXPECT_EQ(plant.machine().trips(), 0);
+  }
+}
+
+TEST(NewSettings, OnStandbyLossHoldsFromTheScanOfTheChange) {
+  const Shape shape{.hosts = 2, .period = kFirst, .clients = 0};
+  const sim::Setup setup = small_plant(shape, 1);
+  const auto settings = settings_at(setup.plant.controllers[0], kFirst);
+  settings->stop_on_standby_loss = true;
+  Retimed plant(shape, with_settings(setup, settings));
+  ASSERT_TRUE(plant.change.make());
+  plant.run_periods(3);
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  EXPECT_TRUE(plant.stays_safe());
+  plant.change.turn_back();
+  ASSERT_TRUE(plant.change.make());
+  plant.run_periods(5);
+  EXPECT_TRUE(plant.machine().driven());
+  plant.host(1).start();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(NewPeriod, NoLinkLapsesWhileOneEndHasAnother) {
+  Shape shape = shape_with(2);
+  shape.controllers = 2;
+  shape.linking = Linking::flagged;
+  for (const Duration period : {2ms, 100ms}) {
+    Retimed plant(shape, with_period(small_plant(shape, 1), period));
+    const plant::Loaded& first = plant.world.setup().programs[0];
+    const plant::Loaded& next = plant.world.setup().other_programs[0];
+    for (const auto& [from, to] : {std::pair{&first, &next}, {&next, &first}}) {
+      // Only the first controller is offered it.
+      for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+        const auto prepare = [&, to = to](Request& request) {
+          request.kind = Request::Kind::offer;
+          request.as_newest = true;
+          request.offered = host::edition_of(*to);
+        };
+        plant.world.call(host, {0, prepare, 1s, [](Outcome, const Request&) {}});
+      }
+      ASSERT_TRUE(plant.change.finish());
+      plant.world.run_for(1s);
+      plant.change.turn_back();
+    }
+    EXPECT_EQ(plant.finish().counts.link_lapses, 0);
+  }
+}
+
+/// The line checks for two writers, and for outputs that go back.
+TEST(NewPeriod, StockDevicesHaveOneWriterAndStayOnThroughATakeover) {
+  for (const Duration period : {1ms, 8ms, 60ms}) {
+    for (Duration delay{}; delay < 5 * kFirst; delay += 1700us) {
+      SCOPED_TRACE(fmt::format("{} {}", to_ms(period), to_ms(delay)));
+      const bool dies = delay.count() % 200'000 == 0;
+      stock::Line line(with_period(stock::setup_of(1, kFirst * 3 / 2, {}), period), [](World&) {});
+      Change change(line.world);
+      change.tell_hosts();
+      change.ask();
+      line.world.run_for(delay);
+      // One that is cut off from the others goes on writing for as long as its lease lasts.
+      dies ? line.world.host(0).crash() : line.world.cut(line.world.around(bit(0)), 1s);
+      line.world.run_for(10 * std::max(period, kFirst));
+      EXPECT_TRUE(change.finish());
+      line.world.run_for(10 * std::max(period, kFirst));
+      EXPECT_LE(line.longest_gap(), 3 * std::max(1.0, to_ms(period) / to_ms(kFirst)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace vplc::sim
