@@ -45,3 +45,9 @@ A host waits rather than serving its controllers as `refused`. A deploy to hosts
 
 A plant that was never deployed does, with borrowing from peers and the poll of exposed maps. `up` and `setup` could record its first revision. But `vplc host` alone, on several machines with no etcd and no shared folder, has nowhere to record one that the others would see, and the manual supports that.
 Those mechanisms can go only together with that way of running.
+
+## The choice as a function
+
+Whether a host keeps its copies, refuses the archive's revision, waits for its peers or leaves its line is now `choose` in `deploy/agent/choice.cpp`, which reads nothing. A seeded test runs three hosts through deploys, stops, and an archive that is emptied, put back and pruned.
+In 3,000 histories no host went back to a deploy that it had replaced, and a last deploy reached all. Without the list of left revisions, or without the rule for a stop that repeats an older deploy, the test fails.
+The rest of `Installer` is not such a function yet: it copies, compiles, and starts from files.

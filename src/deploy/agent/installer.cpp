@@ -8,6 +8,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "deploy/agent/choice.hpp"
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/peers.hpp"
 #include "deploy/agent/started_since.hpp"
@@ -664,7 +665,7 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   Revision last;
   Revision archived;
   try {
-    archived = last = archive_->get(newest, share());
+    last = archive_->get(newest, share());
     if (newest > had && !is_deleted) archived = archive_->get(had, share());
   } catch (const ArchiveDown&) {
     throw;
@@ -673,18 +674,16 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
     if (last.number == 0) return;
     archived = own;  // An older one that cannot be used is no obstacle to the newest.
   }
-  const bool is_same = identity_of(archived) == identity_of(own) &&
-                       archived.description == own.description &&
-                       archived.controllers == own.controllers;
-  const bool follows = (is_deleted || is_same) && !is_of_another_line(last, own);
-  for (const auto& [name, hold] : last.holds) {
-    const bool is_new = last.repeats != 0 && mark_of(name, last.stopped_by) > last.repeats;
-    if (is_new && !follows && (newest >= had || is_of_another_line(own, last)))
-      stray_holds_[name] = hold;
-  }
-  if (newest >= had ? follows : !supersedes(last, own)) return;
-  const bool is_left = left_.apart_from(own).contains(identity_of_deploy(last));
-  if ((is_left || repeats_an_ancestor(last, own)) && !(accept_loss_ && host_ == nullptr)) {
+  const Choice choice = choose({.own = own,
+                                .newest = last,
+                                .namesake = is_deleted ? nullptr : &archived,
+                                .left = left_.apart_from(own),
+                                .runs = host_ != nullptr,
+                                .is_replaced = host_ != nullptr && host_->standing().is_replaced(),
+                                .accepts_loss = accept_loss_});
+  for (const auto& [name, hold] : choice.stray_holds) stray_holds_[name] = hold;
+  if (choice.step == Choice::Step::keep) return;
+  if (choice.step == Choice::Step::refuse) {
     archive_is_behind_ = true;
     throw std::runtime_error(fmt::format(
         "revision {} in {} has programs that a later deploy has replaced. Put the newer revisions "
@@ -693,9 +692,7 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   }
   // Also if a peer has left this line, since it may have compared an earlier revision.
   require_fit_replacement(kept_->get(had, Share{}), archive_->get(newest, Share{}));
-  // The states of running copies name the higher number, so a host goes down only as it starts, or
-  // after its peers.
-  if (newest < had && host_ != nullptr && !host_->standing().is_replaced()) return;
+  if (choice.step == Choice::Step::await_peers) return;
   left_.add(own);
   for (std::uint64_t number = kept_->oldest(); number <= had; ++number) kept_->erase(number);
   supplied_ = host_ == nullptr;
