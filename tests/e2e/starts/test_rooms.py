@@ -45,7 +45,8 @@ class RoomsTest(PlantCase):
         for lost, left in ("east", "west"), ("west", "east"):
             self.wait_until_whole()
             self.wait_for(lambda: all(
-                len({host[0] for host in (each["primary"], *each["standbys"])}) == 2
+                each["primary"]
+                and len({host[0] for host in (each["primary"], *each["standbys"])}) == 2
                 for each in self.status()["controllers"].values()), "copies in both rooms")
             for number in signal.SIGSTOP, signal.SIGKILL:
                 for host in ROOMS[lost]:
