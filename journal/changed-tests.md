@@ -678,3 +678,10 @@ A model that made none of these changes read them.
 | `ForgetfulDisk.AStopThatTwoDisksHaveOutlivesTheRollbackOfEither` resumes with `starts` | As strict. Only the stored stop can then keep it stopped |
 | The repeat of a dropped stop loses its expected failure | Stricter. It demands the exit status and the message |
 | `vplc check` no longer names a literal with `$00` in it | Gone with its feature |
+
+## Motion, by a second reader
+
+| Case of `Unsupported.IsNamedInOneMessageThatSaysWhatToDo` | Verdict of a model tester |
+|---|---|
+| `MC_Power` became `MC_TorqueControl` | As strict. The first now runs, and the message must name the block that does not |
+| `Tc2_MC2.MC_Power` became `Tc2_System.ADSREAD` | As strict, for a library that is still refused |

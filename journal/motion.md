@@ -67,12 +67,26 @@ TwinCAT and CODESYS give one name to blocks with different inputs and rules, so 
 The rules for `Execute` are those that the manuals of Beckhoff, ABB and Yaskawa state alike. A first version kept `InVelocity` on after `Execute` fell, from memory of PLCopen's second edition. All three manuals say otherwise, and that edition itself could not be opened.
 The formula for a cam's scaling is from CODESYS's manual.
 
-These were not found in any manual that could be opened: the defaults of TwinCAT's `Override` and `RatioNumerator`, the name of its `ActualVelocity` and its modulo factor for a linear axis; the default `Direction` of CODESYS's `MC_MoveVelocity`, which is taken from a sister block; its default ramp type; and the defaults of `MC_CamTableSelect`.
+These were not found in any manual that could be opened: the default of TwinCAT's `RatioNumerator`, the name of its `ActualVelocity` and its modulo factor for a linear axis; the default `Direction` of CODESYS's `MC_MoveVelocity`, which is taken from a sister block; and its default ramp type.
 
 Logix's instructions are methods of the axis, which keeps a reference to each MOTION_INSTRUCTION, since its bits change while no rung runs. A cam's lock position or end lies between two scans, so the next cam begins as far in as the master has gone since, and the planner takes up the rest.
 Logix adds moves, jogs, gears and cams to each other. The core has one order at a time, so that is an error and never a silent replacement.
 The manual's pages that could be opened did not settle: the slopes of a spline beside a line, whether a cam's lock position is scaled, the way left over from a merged increment, whether an active immediate home turns the servo on, and error 5.
 MAOC stays refused, since those pages give neither the signs of its compensation nor what its outputs do when it is disarmed. The production filler's refusals fell from 56 to 37, most of them for safety, messages and system values.
+
+## What a model tester found
+
+| Find | Remedy |
+|---|---|
+| A deploy that exchanged two axes' addresses sent each drive the other's target. Both motors jumped 3,000 counts, with no error | An axis keeps its addresses in the image, and other ones are an error. A drive that only moved in the image stops too, since nothing tells the two apart |
+| Assigning a structure with an axis made its setpoint jump, and orders to an axis in a `VAR_INPUT` moved only a copy | Copies are refused |
+| A buffered cam began at the scan after the last one's end. An absolute one was then refused as off its cam, and a relative one lost up to a scan of the master, 7.95 degrees in the trial, at each change | It begins at that end, as Logix's did |
+| `MC_Stop` stayed `Done` while its axis, which had lost its power and got it back, obeyed a move | It shows that it was aborted. Keeping the hold would depart from the state diagram in Beckhoff's manual |
+| CODESYS's manual puts the table's zero, and not its first point, at the master of a relative cam | So does vplc, under its names |
+| In `RETAIN` variables, a restore made a block idle while its axis went on, and `MC_Home` stayed `Done` through a restart | A block's dealings with its axis are never retained |
+| A Logix axis tag that lists its members ran as a structure in 0.7.0. It was refused under both releases' rules, and such a motion group lost its values | They are structures again |
+
+Beckhoff's manual confirms the default of `Override`, and that of CODESYS the defaults of `MC_CamTableSelect`. Rockwell's confirms that a prescan clears `EN`.
 
 ## Measured
 

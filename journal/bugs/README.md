@@ -48,6 +48,7 @@
 ### Language
 
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
+- [An `Execute` that stays TRUE through a restart can move an axis](held-execute-after-a-restart.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
 - [Some meanings of TwinCAT have no recording](some-meanings-of-twincat-have-no-recording.md)

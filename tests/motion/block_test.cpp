@@ -85,6 +85,21 @@ TEST_F(Block, StopHoldsTheAxisUntilEveryStopLetsGo) {
   EXPECT_EQ(rig_.get("X.", "State SetVelocity"), "mcStandstill 0.0");
 }
 
+TEST_F(Block, AStopThatHoldsTheAxisNoLongerIsNotDone) {
+  rig_.execute("OfX.Stop");
+  rig_.until("OfX.Stop.Done");
+  rig_.set("OfX.", "Power.Enable=0");
+  rig_.scan(2);
+  EXPECT_EQ(outputs("Stop"), "0 0 0 1 0");
+  rig_.set("OfX.", "Power.Enable=1");
+  rig_.until("X.Powered");
+  rig_.execute("OfX.Stop");
+  rig_.until("OfX.Stop.Done");
+  rig_.halt(1);
+  rig_.scan();
+  EXPECT_EQ(outputs("Stop"), "0 0 0 0 1");
+}
+
 TEST_F(Block, LosingPowerAbortsAndNothingResumes) {
   rig_.execute("OfX.Turn", "Velocity=100");
   rig_.scan(10);

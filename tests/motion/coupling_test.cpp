@@ -134,6 +134,35 @@ TEST_F(Coupling, ASlaveBrakesWhenItsMasterLosesPower) {
   EXPECT_EQ(rig_.get("X.", "ErrorID SetVelocity"), "mcErrorMasterLost 96.0");
 }
 
+// The master goes 2.2 in a scan, so no cam ends at a scan.
+TEST(BufferedCam, BeginsWhereTheLastOneEnded) {
+  const auto program = compile_text(R"(PROGRAM Main
+    VAR
+      M, X : AXIS_REF_VIRTUAL := (Acceleration := 1.0E5, Deceleration := 1.0E5);
+      Table : MC_CAM_REF := (Count := 3, Points := [(Master := 0, Slope := 0.2, Curve := mcCubic),
+        (Master := 50, Slave := 10, Slope := 0.2, Curve := mcLine), (Master := 100)]);
+      PowerM, PowerX : MC_Power; Move : MC_MoveAbsolute; Select : MC_CamTableSelect;
+      First, Second : MC_CamIn;
+    END_VAR
+    PowerM(Axis := M, Enable := TRUE); PowerX(Axis := X, Enable := TRUE);
+    Select(Master := M, Slave := X, CamTable := Table);
+    First(Master := M, Slave := X, CamTableID := Select.CamTableID);
+    Second(Master := M, Slave := X, CamTableID := Select.CamTableID, SlaveScaling := 3,
+           BufferMode := mcBuffered);
+    Move(Axis := M, Position := 140, Velocity := 1100);
+    END_PROGRAM)");
+  for (const char* flags : {"Periodic=1", "MasterAbsolute=0", "SlaveAbsolute=0",
+                            "Periodic=0 MasterAbsolute=0 SlaveAbsolute=0"}) {
+    Rig rig(program);
+    rig.until("X.Powered");
+    rig.execute("Select", flags);
+    for (const char* block : {"First", "Second", "Move"}) rig.execute(block);
+    rig.until("Move.Done");
+    EXPECT_EQ(rig.get("Second.", "InSync Error"), "1 0") << flags;
+    EXPECT_NEAR(rig["X.SetPosition"], 3 * 0.2 * 40, 1e-9) << flags;
+  }
+}
+
 TEST(RotaryFiller, KeepsInStepThroughMissedPeriodsAndWaitsAfterATrip) {
   Rig rig(compile_files({"examples/rotary/filler.st", "examples/rotary/drives.st"}),
           {8, 8, 8, 8, 8});

@@ -257,5 +257,22 @@ TEST(LogixMotion, RefusesWhatItLacksByName) {
               HasSubstr("AXIS_VIRTUAL is not supported"));
 }
 
+TEST(LogixExport, KeepsTagsThatListTheirMembersAsStructures) {
+  const auto listed = [](const char* name, const char* type) {
+    return fmt::format(
+        "<Tag Name='{0}' DataType='{1}'><Data Format='Decorated'><Structure DataType='{1}'>"
+        "<DataValueMember Name='Load' DataType='REAL' Value='2.0'/></Structure></Data></Tag>",
+        name, type);
+  };
+  const l5x::Project project{
+      .tags = listed("S", "AXIS_CIP_DRIVE") + listed("G", "MOTION_GROUP") + l5x::tags("x:REAL"),
+      .routines = l5x::ladder({"ADD(S.Load,G.Load,x)"})};
+  for (const Level rules : {Level::k0_7, Level::k0_8}) {
+    Rig rig(compile_text(project.text(), {.dialect = {.rules = rules}}));
+    rig.scan();
+    EXPECT_EQ(rig.get("", "x"), "4.0");
+  }
+}
+
 }  // namespace
 }  // namespace vplc::motion

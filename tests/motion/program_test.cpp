@@ -51,6 +51,17 @@ TEST(Library, IsNotMisledByAProgramsOwnNames) {
             "");
 }
 
+TEST(Library, RefusesToCopyAnAxis) {
+  const std::string units =
+      "TYPE Station : STRUCT x : AXIS_REF; END_STRUCT END_TYPE\n"
+      "FUNCTION_BLOCK Unit VAR_INPUT x : AXIS_REF; r : REFERENCE TO AXIS_REF; END_VAR "
+      "VAR_OUTPUT y : AXIS_REF; END_VAR END_FUNCTION_BLOCK\n";
+  const std::string variables = "a, b : Station; u : Unit;";
+  for (const char* copy : {"a := b;", "a.x := b.x;", "u(x := a.x);", "u(y => a.x);"})
+    EXPECT_THAT(errors_of(units + program_of(variables, copy)), HasSubstr("cannot be copied"));
+  EXPECT_EQ(errors_of(units + program_of(variables, "u(r := a.x); u.r REF= b.x; a.x := A.x;")), "");
+}
+
 TEST(Wiring, MustBeWholeOrBeSaidToBeAbsent) {
   const auto wired = [](const std::string& type, const std::string& lines) {
     return program_of("a : ARRAY[1..2] OF " + type + ";") +
@@ -113,6 +124,46 @@ TEST(Change, OfTheProgramKeepsEveryAxisOnItsPathButARestartDoesNot) {
   changed.scan(100);
   EXPECT_EQ(changed.get("", "Shaft.SetVelocity Carousel.State Carousel.Homed Turn.Busy"),
             "0.0 mcStandstill 0 0");
+}
+
+TEST(Change, ThatGivesAnAxisAnotherDriveMovesNeither) {
+  const auto wired = [](int of_a, int of_b) {
+    std::string text = program_of(
+        "A, B : AXIS_REF := (Acceleration := 1.0E5, Deceleration := 1.0E5);"
+        "PowerA, PowerB : MC_Power; Move : MC_MoveAbsolute;",
+        "PowerA(Axis := A, Enable := TRUE); PowerB(Axis := B, Enable := TRUE); Move(Axis := A);");
+    for (const auto& [name, at] : {std::pair{"A", of_a}, {"B", of_b}}) {
+      text += fmt::format(
+          "VAR_CONFIG {0}ControlWord AT %QW{1} : WORD; {0}StatusWord AT %IW{1} : WORD; "
+          "{0}Mode AT %QB{2} : SINT; {0}ModeDisplay AT %IB{2} : SINT; "
+          "{0}TargetPosition AT %QD{3} : DINT; {0}Position AT %ID{3} : DINT; END_VAR\n",
+          fmt::format("Main.{}.Drive.", name), at, at + 2, at + 4);
+    }
+    return compile_text(text);
+  };
+  Rig rig(wired(0, 8), {8, 8});
+  rig.until("A.Powered");
+  rig.execute("Move", "Position=3000 Velocity=10000");
+  rig.until("Move.Done");
+  rig.scan(200);
+  rig.change_to(wired(8, 0));
+  rig.scan(200);
+  EXPECT_EQ(rig.get("", "A.ErrorID B.ErrorID"), "mcErrorSettings mcErrorSettings");
+  EXPECT_EQ(rig["A.Drive.Position"], 0);
+  EXPECT_NEAR(rig["B.Drive.Position"], 3000, 1);
+}
+
+TEST(Change, ARestartKeepsNoOutcomeOfARetainedBlock) {
+  const auto program =
+      compile_text(program_of("RETAIN X : AXIS_REF_VIRTUAL; Power : MC_Power; Home : MC_Home;",
+                              "Power(Axis := X, Enable := TRUE); Home(Axis := X);"));
+  Rig rig(program);
+  rig.until("X.Powered");
+  rig.execute("Home");
+  rig.until("Home.Done");
+  rig.change_to(program, true);
+  rig.scan(5);
+  EXPECT_EQ(rig.get("", "X.Homed Home.Done"), "0 0");
 }
 
 TEST(Listing, ShowsAProgramWithAxes) {

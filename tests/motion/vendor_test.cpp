@@ -21,7 +21,7 @@ M();
 Mode := MC_BufferMode.MC_Aborting;
 Stands := X.Status.MotionState = MC_AXISSTATE_STANDSTILL AND X.Status.NotMoving;
 Power(Axis := X, Enable := TRUE, Enable_Positive := TRUE, Enable_Negative := TRUE, Override := Override);
-PowerM(Axis := M, Enable := TRUE, Enable_Positive := TRUE, Options := );
+PowerM(Axis := M, Enable := TRUE, Enable_Positive := TRUE, BufferMode := Mode, Options := );
 Move(Axis := X, BufferMode := Mode, Options := Options);
 Index(Axis := X); Turn(Axis := X); Stop(Axis := X); Jog(Axis := X); Home(Axis := X); Define(Axis := X);
 Gear(Master := M, Slave := X); Place(Axis := X, Enable := TRUE); Status(Axis := X, Enable := TRUE);
@@ -124,6 +124,23 @@ TEST(Codesys, HasItsOwnPowerDirectionsAndRamps) {
   rig.set("", "Power.Enable=1");
   rig.scan(2);
   EXPECT_EQ(rig.get("", "X.nAxisState Power.bRegulatorRealState"), "power_off 0");
+}
+
+TEST(Codesys, PutsTheZeroOfARelativeCamWhereTheMasterIs) {
+  Rig rig(compile_text(R"({tool 'codesys'}
+    PROGRAM Main
+    VAR
+      M, X : AXIS_REF_VIRTUAL_SM3; Select : MC_CamTableSelect; Cam : MC_CamIn;
+      Power : MC_Power := (Enable := TRUE, bRegulatorOn := TRUE, bDriveStart := TRUE);
+      Table : MC_CAM_REF := (Count := 2, Points := [(Master := -10, Slave := -5, Curve := mcLine),
+                                                    (Master := 10, Slave := 5)]);
+    END_VAR
+    Power(Axis := X);
+    Select(Master := M, Slave := X, CamTable := Table, Execute := TRUE, MasterAbsolute := FALSE);
+    Cam(Master := M, Slave := X, CamTableID := Select.CamTableID, Execute := Power.Status);
+    END_PROGRAM)"));
+  rig.scan(5);
+  EXPECT_EQ(rig.get("", "Cam.InSync X.SetPosition"), "1 0.0");
 }
 
 }  // namespace

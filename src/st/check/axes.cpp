@@ -14,6 +14,9 @@ namespace {
 /// As MC__Wiring in library/motion/types.st.
 enum class Wiring : std::uint8_t { none, encoder, cyclic_position, cyclic_velocity };
 
+/// The addresses of a drive's members, by their names.
+using Wires = std::map<std::string, std::uint32_t>;
+
 void collect(const Expression& place, std::vector<Expression>& axes) {
   const Type& type = *place.type;
   if (!holds_axes(type)) return;
@@ -39,9 +42,7 @@ Position declaration_of(const Expression& place) {
   return place.variable != nullptr ? place.variable->position : declaration_of(place.operands[0]);
 }
 
-/// `wired` has the names of those members of its drive that have addresses.
-Wiring wiring_of(const Expression& axis, const std::set<std::string>& wired,
-                 Diagnostics& diagnostics) {
+Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagnostics) {
   const std::string name = name_of_place(axis);
   const Position position = declaration_of(axis);
   bool is_virtual = false;
@@ -49,9 +50,13 @@ Wiring wiring_of(const Expression& axis, const std::set<std::string>& wired,
     is_virtual |= upper(type->name).starts_with(kVirtualAxisType);
   if (wired.empty() && !is_virtual) {
     diagnostics.note_unwired(name);
+    const std::string way =
+        axis.type->fields->find("Logix") != nullptr
+            ? "[controller.tags]"
+            : fmt::format("a VAR_CONFIG, or declare it as {}", kVirtualAxisType);
     diagnostics.warn(position, fmt::format("'{}' has no drive, so it is only simulated; give its "
-                                           "Drive addresses in a VAR_CONFIG, or declare it as {}",
-                                           name, kVirtualAxisType));
+                                           "Drive addresses in {}",
+                                           name, way));
   }
   if (wired.empty()) return Wiring::none;
   if (is_virtual) fail(position, "'{}' is virtual, so it takes no addresses", name);
@@ -74,6 +79,16 @@ Wiring wiring_of(const Expression& axis, const std::set<std::string>& wired,
     fail(position, "give an address to either {0}.Drive.TargetPosition or {0}.Drive.TargetVelocity",
          name);
   return wired.contains("TargetPosition") ? Wiring::cyclic_position : Wiring::cyclic_velocity;
+}
+
+/// One number for the addresses that say which drive it is.
+Integer addresses_of(const Wires& wired) {
+  constexpr Integer kBeyondAddresses = 1U << 21U;
+  Integer all = 0;
+  for (const char* member : {"Position", "ControlWord", "TargetPosition", "TargetVelocity"}) {
+    if (wired.contains(member)) all = all * kBeyondAddresses + wired.at(member);
+  }
+  return all;
 }
 
 /// The values are for the method's first variables.
@@ -105,6 +120,11 @@ std::string name_of_place(const Expression& place) {
   return fmt::format("{}[{}]", whole, place.operands[1].value.integer);
 }
 
+void refuse_copy_of_axes(const Type& type, Position position) {
+  if (holds_axes(type))
+    fail(position, "an axis cannot be copied; pass it as a VAR_IN_OUT or a REFERENCE TO");
+}
+
 void connect_axes(Module& module, Diagnostics& diagnostics) {
   const auto is_of_axes = [](const Pou& pou) { return pou.standard && pou.name == kAxisType; };
   if (std::ranges::none_of(module.pous, is_of_axes)) return;
@@ -120,10 +140,11 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
     }
   }
   if (axes.empty()) return;
-  std::map<std::string, std::set<std::string>> wired;
+  std::map<std::string, Wires> wired;
   for (const auto& [place, located] : module.wires) {
-    if (place.op == Op::member && place.operands[0].op == Op::member)
-      wired[name_of_place(place.operands[0].operands[0])].insert(place.variable->name);
+    if (place.op != Op::member || place.operands[0].op != Op::member) continue;
+    wired[name_of_place(place.operands[0].operands[0])][place.variable->name] =
+        located->location.offset;
   }
 
   const Position position = module.scan.position;
@@ -139,10 +160,13 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
   Block before;
   for (const Expression& axis : axes) {
     diagnostics.attempt([&] {
-      const Wiring wiring = wiring_of(axis, wired[name_of_place(axis)], diagnostics);
+      const Wires& wires = wired[name_of_place(axis)];
+      const Wiring wiring = wiring_of(axis, wires, diagnostics);
       before.push_back(
           call(module, axis, "Sense",
-               list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position), was_halted)));
+               list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position),
+                       make_constant(elementary("ULINT"), {addresses_of(wires)}, position),
+                       was_halted)));
     });
   }
   before.push_back(assign(

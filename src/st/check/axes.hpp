@@ -11,4 +11,7 @@ std::string name_of_place(const Expression& place);
 /// Puts the axes' own calls around the tasks. Call it once `module.wires` is known.
 void connect_axes(Module& module, Diagnostics& diagnostics);
 
+/// An axis that was overwritten would jump, and orders to a copy would move nothing.
+void refuse_copy_of_axes(const Type& type, Position position);
+
 }  // namespace vplc::st

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/suggest.hpp"
+#include "st/check/axes.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/codesys_rules.hpp"
 #include "st/check/functions/functions.hpp"
@@ -315,6 +316,7 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
     if (const auto wire = take_untyped(source))
       wire->variable->type = type.is_reference() ? type.element : &type;
     operands.push_back(writable_place(source));
+    refuse_copy_of_axes(*operands[0].type, source.position);
     note_overwritten(*operands[0].type);
     fit_counters({&parameter}, operands[0]);
     Expression value = make_node(Op::produced, type, argument.position);
@@ -343,6 +345,7 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
     take_address(operands[0]);
   } else {
     operands.push_back(expression_as(source, type, {&parameter, instance}));
+    refuse_copy_of_axes(type, source.position);
     if (parameter.storage == Storage::member) note_overwritten(type);
     module_.keeps_addresses |=
         parameter.storage == Storage::member && type.is_integer() && is_address(operands[0]);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "st/check/axes.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/front/text/unsupported.hpp"
@@ -103,6 +104,9 @@ void Checker::check_assignment(const syntax::Statement& source, Statement& resul
   }
   target = require_writable(source.binds ? std::move(target) : follow(std::move(target)), position);
   Expression value = expression_as(source.operands[1], *target.type, receiver_of(target));
+  // A diagram may lead an in-out pin back to its own variable.
+  if (upper(written_path(source.operands[0])) != upper(written_path(source.operands[1])))
+    refuse_copy_of_axes(*target.type, position);
   note_overwritten(*target.type);
   if (target.type->is_integer() && is_address(value) && outlasts_call(target))
     module_.keeps_addresses = true;

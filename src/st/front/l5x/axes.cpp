@@ -32,6 +32,10 @@ bool is_axis_name(std::string_view name) {
          name == "AXIS_SERVO" || name == "AXIS_SERVO_DRIVE" || name == "AXIS_GENERIC_DRIVE";
 }
 
+bool is_motion_axis(const DataType& type) {
+  return is_axis_name(type.name) && type.members.find("Logix") != nullptr;
+}
+
 Members motion_members(const std::string& key) {
   if (key == kAxisView) {
     return members_of(

@@ -11,6 +11,8 @@ inline constexpr std::string_view kAxisView = "LOGIX__AXIS";
 
 /// Whether it names a type of axis.
 bool is_axis_name(std::string_view name);
+/// False for a plain structure of such a name, in a project that has no motion.
+bool is_motion_axis(const DataType& type);
 
 /// The members of a type of motion, each as its name and type, or as its name and what it stands
 /// for after a '='. Empty if `key` names no such type.

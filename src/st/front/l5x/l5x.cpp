@@ -114,12 +114,13 @@ class Reader {
     declared.list = diagnostics_.keep(scope.name);
     declared.constant = tag.is_constant();
     declared.retained = !declared.constant && !is_module;
-    if (is_axis_name(tag.type->name) && project_.types.has_axes()) {
+    if (is_motion_axis(*tag.type)) {
       Coder coder(diagnostics_, tag.position);
       declared.initial = settings_of(tag, coder);
       return;
     }
-    if (bytes_ > kMaxImageBytes || tag.type->name == "MOTION_GROUP") return;
+    if (tag.type->name == "MOTION_GROUP" && project_.types.has_axes()) return;
+    if (bytes_ > kMaxImageBytes) return;
     bytes_ += tag.type->size;
     if (bytes_ > kMaxImageBytes)
       refuse(tag.position, "the tags exceed the limit of {} bytes", kMaxImageBytes);
@@ -196,7 +197,7 @@ class Reader {
     const std::size_t end = upper(name).find(kDrive);
     const Tag* axis = project_.controller.tags.find(name.substr(0, end));
     if (end == std::string::npos || axis == nullptr || axis->type == nullptr ||
-        !is_axis_name(axis->type->name) || !project_.types.has_axes())
+        !is_motion_axis(*axis->type))
       return false;
     const std::string member = name.substr(end + kDrive.size());
     const DataType& type = drive_member(member, position);

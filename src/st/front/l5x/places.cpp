@@ -243,7 +243,7 @@ Expression Operands::address(const Value& value) {
   if (value.root == nullptr) fail(here(), "expected a tag");
   if (value.type->is(Shape::boolean) || value.type->is(Shape::unknown))
     fail_type(value, "a number, an array or a structure");
-  if (is_axis_name(value.type->name)) fail_type(value, "a tag that can be copied");
+  if (is_motion_axis(*value.type)) fail_type(value, "a tag that can be copied");
   return code("TO_LINT(ADR(_0))", {value.code});
 }
 

@@ -112,7 +112,7 @@ const DataType& atomic(std::string_view name) {
 
 std::string checked_name(const DataType& type) {
   if (type.is(Shape::unknown)) return "DINT";
-  if (is_axis_name(type.name))
+  if (is_motion_axis(type))
     return std::string(type.name == "AXIS_VIRTUAL" ? kVirtualAxisType : kAxisType);
   const bool is_taken = !type.is_scalar() && find_elementary(upper(type.name)) != nullptr;
   return is_taken ? "Logix:" + type.name : type.name;
@@ -134,11 +134,14 @@ Types::Types(const XmlFile& xml, Diagnostics& diagnostics, Level rules)
   for (const char* name :
        {"TIMER", "COUNTER", "CONTROL", "FBD_TIMER", "FBD_COUNTER", "FBD_ONESHOT", "PID"})
     find(name, xml.position(controller));
-  has_axes_ = rules >= Level::k0_8 && !controller.child("Tags")
-                                           .find_child([](pugi::xml_node tag) {
-                                             return is_axis_name(attribute(tag, "DataType"));
-                                           })
-                                           .empty();
+  // A tag that lists its members in place of an axis's settings is a plain structure.
+  const auto is_axis = [](pugi::xml_node tag) {
+    const auto has = [&](const char* format) {
+      return !tag.find_child_by_attribute("Data", "Format", format).empty();
+    };
+    return is_axis_name(attribute(tag, "DataType")) && (has("Axis") || !has("Decorated"));
+  };
+  has_axes_ = rules >= Level::k0_8 && !controller.child("Tags").find_child(is_axis).empty();
   if (!has_axes_) return;
   for (const char* name : {"MOTION_INSTRUCTION", "CAM", "CAM_PROFILE"})
     find(name, xml.position(controller));
@@ -407,7 +410,7 @@ std::vector<syntax::Declaration> Types::declarations(Aliases& aliases) const {
       if (member.type == nullptr)
         aliases.of_members[upper(checked_name(*type) + '.' + member.name)] = member.alias_for;
     }
-    if (is_axis_name(type->name)) continue;
+    if (is_motion_axis(*type)) continue;
     std::ranges::stable_sort(spec.fields, {}, &syntax::Declaration::stated_offset);
     all.push_back({{{diagnostics_.keep(checked_name(*type)), position}}, std::move(spec)});
   }

@@ -26,6 +26,8 @@ FUNCTION_BLOCK AXIS_REF
   VAR NON_RETAIN
     Drive : MC_DRIVE;
     Wiring : MC__Wiring;
+    // Differs after a deploy that may have given it another drive.
+    Addresses : ULINT;
     // Modulo and CountsPerUnit, as they were when it last had no power.
     Span : LREAL;
     Scale : LREAL := 1.0;
@@ -62,12 +64,13 @@ FUNCTION_BLOCK AXIS_REF
   // Before the tasks.
 
   METHOD Sense
-    VAR_INPUT Wired : MC__Wiring; WasHalted : BOOL; END_VAR
+    VAR_INPUT Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; END_VAR
     VAR Seconds : LREAL; Moved : DINT; END_VAR
     IsAdvanced := FALSE;
-    IF Wired <> Wiring THEN
+    IF Wired <> Wiring OR WiredAt <> Addresses THEN
       Lose(MC_ERROR#mcErrorSettings);
       Wiring := Wired;
+      Addresses := WiredAt;
       IsHeard := FALSE;
       Span := -1.0;
     END_IF;
@@ -772,6 +775,23 @@ FUNCTION_BLOCK AXIS_REF
     Adopt(Order, MC_AXIS_STATE#mcHoming);
   END_METHOD
 
+  // Makes a cam begin where the present one ended, which lies between two scans. Gives how much
+  // further than the present one it would have taken the slave since then.
+  METHOD PRIVATE Join : LREAL
+    VAR_IN_OUT Order : MC__Order; END_VAR
+    VAR AtEnd : MC__Order; Trial : MC__Coupling; END_VAR
+    AtEnd := Order;
+    IF Order.Cam.MasterAbsolute THEN
+      AtEnd.MasterOffset := Order.MasterOffset - Coupling.Past * Order.OfMaster;
+    ELSE
+      Order.MasterOffset := Order.MasterOffset + Coupling.Past * Order.OfMaster;
+    END_IF;
+    Join := Trial.Engage(Order) - Coupling.Ahead;
+    Join := Join + Trial.Lapped;
+    Join := Join - Trial.Engage(AtEnd);
+    Join := Join - Trial.Lapped;
+  END_METHOD
+
   // A profile on top of the coupling takes up what differs from it at first: the velocity, and if
   // it is locked the position too.
   METHOD PRIVATE StartCoupling : MC_ERROR
@@ -780,7 +800,7 @@ FUNCTION_BLOCK AXIS_REF
       Above : REFERENCE TO AXIS_REF;
       Trial : MC__Coupling;
       Limits : MC__Limits;
-      Gap : LREAL;
+      Gap, Excess : LREAL;
       IsCam, HasRamp : BOOL;
     END_VAR
     IsCam := Order.Kind = MC__Kind#mc__Cam;
@@ -801,10 +821,14 @@ FUNCTION_BLOCK AXIS_REF
       RETURN;
     END_IF;
 
+    IF IsCam AND Order.BufferMode = MC_BUFFER_MODE#mcBuffered AND Now.Kind = MC__Kind#mc__Cam
+       AND_THEN Coupling.HasJustEnded AND_THEN REF(Now.Master) = REF(Order.Master) THEN
+      Excess := Join(Order);
+    END_IF;
     Gap := Trial.Engage(Order) + Order.Target - (Phase + Shift);
-    Gap := SEL(Order.Cam.SlaveAbsolute, Order.Target, Shortest(Gap));
+    Gap := SEL(Order.Cam.SlaveAbsolute, Order.Target + Excess, Shortest(Gap));
     StartCoupling := MC_ERROR#mcErrorOffCam;
-    IF NOT Order.RampsIn AND ABS(Gap) > MAX(PositionWindow, 1.0E-6) THEN RETURN; END_IF;
+    IF NOT Order.RampsIn AND ABS(Gap - Excess) > MAX(PositionWindow, 1.0E-6) THEN RETURN; END_IF;
 
     Limits := Order.Limits;
     IF Order.IsLocked THEN

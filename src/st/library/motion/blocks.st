@@ -18,13 +18,14 @@
 {define LIMITS} Order.Limits.Acceleration := Acceleration; {SLOWS} Order.BufferMode := BufferMode;
 
 // The rules for Execute and the outputs. An outcome lasts while Execute does, and for one call.
+// No order outlives a restart, and a restore must neither give nor hide one.
 FUNCTION_BLOCK MC__Job
-  VAR_OUTPUT
+  VAR_OUTPUT NON_RETAIN
     Id : UDINT;
     Busy, Active, Reached, Done, Aborted : BOOL;
     Cause : MC_ERROR;
   END_VAR
-  VAR WasOn, WasReached : BOOL; END_VAR
+  VAR NON_RETAIN WasOn, WasReached : BOOL; END_VAR
 
   METHOD Begins : BOOL
     VAR_INPUT Execute : BOOL; END_VAR
@@ -87,6 +88,7 @@ FUNCTION_BLOCK MC_Power
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
 {standard} VAR_INPUT Enable : BOOL; EnablePositive, EnableNegative : BOOL := TRUE; END_VAR
 {twincat} VAR_INPUT Enable, Enable_Positive, Enable_Negative : BOOL; Override : LREAL := 100.0; END_VAR
+{twincat} VAR_INPUT BufferMode : MC_BUFFER_MODE; END_VAR
 {codesys} VAR_INPUT Enable, bRegulatorOn, bDriveStart : BOOL; END_VAR
 {standard} VAR_OUTPUT Status, Valid : BOOL; {ERRORS} END_VAR
 {twincat} VAR_OUTPUT Status, Busy, Active : BOOL; {ERRORS} END_VAR
@@ -97,6 +99,7 @@ FUNCTION_BLOCK MC_Power
 {twincat} Axis.Power(Enable, Enable_Positive, Enable_Negative);
 {twincat} IF Override <> Applied THEN Cause := Axis.Slow(Override / 100.0); END_IF;
 {twincat} IF Cause = MC_ERROR#mcNoError THEN Applied := Override; END_IF;
+{twincat} IF BufferMode <> MC_BUFFER_MODE#mcAborting THEN Cause := MC_ERROR#mcErrorBufferMode; END_IF;
 {codesys} IF Enable THEN Axis.Power(bRegulatorOn AND bDriveStart, TRUE, TRUE); END_IF;
   Status := Axis.Powered;
   IF Enable AND NOT Status THEN Cause := Axis.ErrorID; END_IF;
@@ -114,7 +117,7 @@ FUNCTION_BLOCK MC_Reset
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT Execute : BOOL; END_VAR
   VAR_OUTPUT Done, Busy : BOOL; {ERRORS} END_VAR
-  VAR Job : MC__Job; Since : LTIME; IsCleared : BOOL; END_VAR
+  VAR NON_RETAIN Job : MC__Job; Since : LTIME; IsCleared : BOOL; END_VAR
   IF Job.Begins(Execute) THEN
     Since := LTIME();
     IsCleared := FALSE;
@@ -169,7 +172,7 @@ FUNCTION_BLOCK MC_Stop
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT Execute : BOOL; Deceleration, Jerk : LREAL; {OPTIONS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR Holds : BOOL; END_VAR
+  VAR NON_RETAIN Holds : BOOL; END_VAR
   {LOCALS}
   IF Job.Begins(Execute) THEN
     Order.Kind := MC__Kind#mc__Stop;
@@ -181,6 +184,14 @@ FUNCTION_BLOCK MC_Stop
   IF Holds AND NOT Execute THEN
     Holds := FALSE;
     Axis.Release(Job.Id);
+  ELSIF Holds AND Axis.State <> MC_AXIS_STATE#mcStopping THEN
+    // An error or the loss of power has taken the axis from it.
+    Holds := FALSE;
+    IF Job.Done AND Axis.State = MC_AXIS_STATE#mcErrorStop THEN
+      Job.Conclude(Axis.ErrorID);
+    ELSIF Job.Done THEN
+      Job.Abort();
+    END_IF;
   END_IF;
   Done := Job.Done;
   {SHOWS}
@@ -277,7 +288,7 @@ FUNCTION_BLOCK MC_Jog
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT JogForward, JogBackward : BOOL; Velocity, {RAMPS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR Held : LREAL; Moving : UDINT; END_VAR
+  VAR NON_RETAIN Held : LREAL; Moving : UDINT; END_VAR
   VAR_TEMP Sign : LREAL; END_VAR
   {LOCALS}
   IF JogForward <> JogBackward THEN Sign := SEL(JogForward, -1.0, 1.0); END_IF;
@@ -459,7 +470,7 @@ FUNCTION_BLOCK MC_CamIn
     {BUFFER}
   END_VAR
   VAR_OUTPUT InSync, {OUTCOME} EndOfProfile : BOOL; END_VAR
-  VAR Cycle : LINT; END_VAR
+  VAR NON_RETAIN Cycle : LINT; END_VAR
   {LOCALS}
   IF Job.Begins(Execute) THEN
     Order.Kind := MC__Kind#mc__Cam;

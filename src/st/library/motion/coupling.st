@@ -5,7 +5,7 @@ FUNCTION_BLOCK MC__Coupling
   VAR_OUTPUT
     // The slave has gone Far + P since it was coupled. Far is from whole turns and cycles.
     Far, P, V, A : LREAL;
-    EndOfProfile : BOOL;
+    EndOfProfile, HasJustEnded : BOOL;
     // The master's place in the cam.
     X : LREAL;
     // At an end of the cam, how far the master and the slave have gone beyond it.
@@ -37,11 +37,13 @@ FUNCTION_BLOCK MC__Coupling
       FirstX := Order.MasterOffset;
       IF Order.Cam.MasterAbsolute THEN
         FirstX := FirstX + Order.OfMaster * Order.Master.SetPosition - First;
+{codesys} ELSE FirstX := FirstX - First;
       END_IF;
       Lapped := Order.Cam.Table.Points[Order.Cam.Table.Count].Slave - Order.Cam.Table.Points[1].Slave;
       Lapped := Order.OfSlave * Lapped * TO_LREAL(MC__Wrap(FirstX, SEL(Order.Cam.Periodic, 0.0, Length)));
     END_IF;
     Follow(Order);
+    HasJustEnded := FALSE;
     FirstP := P;
     Engage := P;
   END_METHOD
@@ -87,11 +89,14 @@ FUNCTION_BLOCK MC__Coupling
       X := Far + P * Order.OfMaster + FirstX;
       Cycles := Cycles + MC__Wrap(X, Length);
       EndOfProfile := Cycles <> Cycle;
+      HasJustEnded := EndOfProfile;
       Past := SEL(Cycles < Cycle, X, X - Length) / Order.OfMaster;
       Cycle := Cycles;
     ELSE
       X := Far + P * Order.OfMaster + FirstX;
+      HasJustEnded := NOT EndOfProfile;
       EndOfProfile := X < 0.0 OR X >= Length;
+      HasJustEnded := HasJustEnded AND EndOfProfile;
       Past := (X - LIMIT(0.0, X, Length)) / Order.OfMaster;
       X := LIMIT(0.0, X, Length);
       IF EndOfProfile THEN

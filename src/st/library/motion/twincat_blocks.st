@@ -37,7 +37,7 @@ FUNCTION_BLOCK MC_Jog
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT JogForward, JogBackwards : BOOL; Mode : E_JogMode; Position, Velocity, {RAMPS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR GoesForward, WasForward, WasBackwards : BOOL; END_VAR
+  VAR NON_RETAIN GoesForward, WasForward, WasBackwards : BOOL; END_VAR
   {LOCALS}
   IF NOT Job.Busy AND ((JogForward AND NOT WasForward) OR (JogBackwards AND NOT WasBackwards)) THEN
     GoesForward := JogForward AND NOT WasForward;
