@@ -257,6 +257,12 @@ TEST(LogixMotion, RefusesWhatItLacksByName) {
               HasSubstr("AXIS_VIRTUAL is not supported"));
 }
 
+TEST(LogixExport, IsRefusedIfNothingCalculatesItsCam) {
+  EXPECT_THAT(
+      errors_of(project({"MAPC(S,M,c[0],0,first,1,1,Once,Immediate,0,0,Command,Bi-Directional)"})),
+      HasSubstr("MAPC with a saved profile is not supported"));
+}
+
 TEST(LogixExport, KeepsTagsThatListTheirMembersAsStructures) {
   const auto listed = [](const char* name, const char* type) {
     return fmt::format(

@@ -209,6 +209,11 @@ void calculate_cam(Lowering& at) {
 }
 
 void cam(Lowering& at) {
+  const auto calculates = [](pugi::xml_node node) {
+    return upper(node.value()).find("MCCP") != std::string::npos;
+  };
+  if (at.project().xml.root().find_node(calculates).empty())
+    refuse(at.here(), "MAPC with a saved profile is not supported; calculate it with an MCCP");
   choice(at, 12, {"BIDIRECTIONAL"});
   const std::int64_t schedule =
       choice(at, 8, {"IMMEDIATE", "PENDING", "FORWARDONLY", "REVERSEONLY", "BIDIRECTIONAL"});
