@@ -35,4 +35,5 @@ A first idea was to count the former period down by scans. Scans that are late r
 - **The thread.** A seat's lane is its address, and its class decides that. A controller keeps its class, so one that goes from 100 ms to 2 ms shares a thread with slow scans. Moving it needs a class for each seat, and a move of each copy in turn.
 - **An adapter's RPI and timeout** are fixed when its connection opens, and a new one drops its outputs. Keeping a longer timeout than the description gives would leave outputs on for longer after the death of all hosts, so the deploy refuses, and says what keeps them.
 - **`safe`, `stay_safe`, `latch` and a device's blocks** stay part of a coupler's identity. That is the only thing which shows that a field has missed a change of them, and a wrong safe value is worse than two deploys.
+- **A field of 0.7.0** heeds notices, so it was thought to follow. On real processes it rebuilt its couplers for the revision, which tripped them. The deploy now refuses while such a field drives.
 - **`field` and `model`** restart the couplers, which go safe in any case.

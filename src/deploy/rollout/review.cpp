@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "deploy/archive/field_signs.hpp"
+#include "deploy/archive/signs.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_settings.hpp"
@@ -127,8 +128,16 @@ void warn_of_earlier_fields(const Proposal& proposal) try {
              fmt::join(fields_of_unknown_release(proposal.before), ", "));
 }
 
-/// Only a `vplc field` of this release lengthens its watchdogs at a primary's word.
-void require_patient_couplers(const Proposal& proposal) {
+/// One that is driving couplers, and does not show this release.
+bool is_earlier_field(const plant::Plant& plant, const std::string& field) try {
+  return !shown_of(plant, {sign_of_field(field)}).empty();
+} catch (const std::runtime_error&) {
+  return false;  // No revision can be recorded either.
+}
+
+/// Only a `vplc field` of this release keeps its couplers on while their settings change, and
+/// lengthens their watchdogs at a primary's word. Another maker's coupler notices nothing.
+void require_fit_couplers(const Proposal& proposal) {
   const plant::Plant& before = proposal.before;
   std::optional<std::set<std::string>> unknown;
   for (const plant::Controller& next : proposal.after.controllers) {
@@ -136,10 +145,22 @@ void require_patient_couplers(const Proposal& proposal) {
     const std::uint32_t index = before.controller_index(next.name);
     const plant::Controller& old = before.controllers[index];
     const std::optional<std::size_t> coupler = impatient_coupler(old, next);
-    if (!coupler || !proposal.rollout->status().controllers[index].primary) continue;
+    const bool changes = next.period != old.period ||
+                         next.stop_on_standby_loss != old.stop_on_standby_loss ||
+                         changes_a_coupler(old.io, next.io);
+    if (!changes || old.io.segments.empty() ||
+        !proposal.rollout->status().controllers[index].primary)
+      continue;
     if (!unknown) unknown = fields_of_unknown_release(before);
     const std::string& field = before.fields[old.field].name;
     if (!unknown->contains(field)) continue;
+    if (is_earlier_field(before, field)) {
+      throw std::runtime_error(fmt::format(
+          "nothing was changed: the field '{}' runs an earlier release, which would trip the "
+          "couplers of {} for their new settings. Upgrade it first, or stop {} for this deploy",
+          field, old.name, old.name));
+    }
+    if (!coupler) continue;
     throw std::runtime_error(fmt::format(
         "nothing was changed: {}/{} has a watchdog of {}, and would trip at a period of {}. If it "
         "is another maker's, first set it to {} or more, and deploy that as its `watchdog`. "
@@ -185,7 +206,7 @@ bool review(Proposal& proposal) {
   std::fflush(stdout);
   require_safety(proposal, proposal.balanced(), proposal.rollout->settled_status(),
                  running.number > 0);
-  require_patient_couplers(proposal);
+  require_fit_couplers(proposal);
   if (!change.displaced.empty()) {
     throw std::runtime_error(fmt::format(
         "nothing was changed: the gaps of removed couplers leave those of {} no room to keep their "
