@@ -98,7 +98,9 @@ void LaneThread::run() {
     const std::uint64_t received = network_.counters().received;
     const std::uint64_t scans = lane_->counters().scans;
     note_progress();
-    watch_->begin_pass(clock_.now(), lane_->shortest_period());
+    const Instant began = clock_.now();
+    lane_->tell_of_stall(began);
+    watch_->begin_pass(began, lane_->shortest_period());
     const Instant drained = drain();
     const bool mail = has_mail_ && has_mail_.exchange(false);
     if (mail) read_mail();

@@ -39,6 +39,9 @@ class Context {
   [[nodiscard]] Instant after_stall(Instant last_call) const {
     return schedule::after_stall(timing, services.recovery.last_stall(), last_call);
   }
+  [[nodiscard]] Instant frames_after_stall(Instant last_frames) const {
+    return schedule::frames_after_stall(timing, services.recovery.last_stall(), last_frames);
+  }
   [[nodiscard]] Address address_of(SeatIndex seat) const {
     return seat < spec.seats.size() ? spec.seats[seat].lane : Address();
   }
@@ -160,6 +163,10 @@ class Context {
   }
   [[nodiscard]] Instant heard_from(SeatIndex seat) const {
     return services.outbox.heard_at(seat_channels_[seat]);
+  }
+
+  [[nodiscard]] Instant back_at(SeatIndex seat) const {
+    return services.outbox.back_at(seat_channels_[seat]);
   }
 
   /// What a copy's state belongs to. Only a damaged ledger names none of the seat's editions.

@@ -11,6 +11,8 @@ constexpr std::size_t kFewestReplayFilters = 16;
 /// A seat whose role has changed is slower for at most so many turns.
 constexpr std::uint32_t kTurnsPerOutline = 128;
 constexpr std::size_t kOpenedAtOnce = 8;
+/// A lane that has been silent for longer than this waits for none of this lane's copies.
+constexpr int kPeriodsOfPartnership = 4;
 
 }  // namespace
 
@@ -157,8 +159,10 @@ void Lane::open_together(std::span<const net::Received> datagrams) {
 wire::Receipt Lane::deliver(ByteView payload, const wire::Envelope& envelope, Instant arrived) {
   const bool from_field = envelope.key_name != wire::kHostKeyName;
   if (!from_field && envelope.version != wire::kHostProtocol) {
-    if (envelope.version == wire::kAtWork)
-      services_->outbox.note_heard(wire::sender_of(payload), arrived);
+    if (envelope.version == wire::kAtWork) {
+      services_->outbox.note_at_work(wire::sender_of(payload), arrived,
+                                     wire::tells_of_stall(payload));
+    }
     if (envelope.version >= wire::kAtWork) return wire::Receipt::accepted;
     services_->counters.other_protocol = {envelope.version, arrived};
     return wire::Receipt::malformed;
@@ -191,6 +195,19 @@ void Lane::expect(ByteView payload) const {
   }
 }
 
+Instant Lane::expected_pass() const {
+  return services_->config.spins ? busy_until_ : std::max(busy_until_, wanted_at_);
+}
+
+void Lane::tell_of_stall(Instant now) {
+  if (seats_.empty()) return;
+  const Instant since = std::max(expected_pass(), looked_at_);
+  looked_at_ = std::max(looked_at_, now);
+  if (!schedule::has_stalled(shortest_period_, since, now)) return;
+  services_->outbox.send_word_of_stall(services_->config.address,
+                                       since - shortest_period_ * kPeriodsOfPartnership);
+}
+
 Instant Lane::poll(Instant drained) {
   services_->outbox.flush();
   if (!seats_.empty()) note_lateness(drained);
@@ -208,8 +225,8 @@ void Lane::note_lateness(Instant now) {
     recovery.note_wait(now - wanted_at_ - std::min(planned, shortest_period_ / 2));
     recovery.advance(shortest_period_, now);
   }
-  const Instant expected =
-      services_->config.spins ? busy_until_ : std::max(busy_until_, wanted_at_);
+  tell_of_stall(now);
+  const Instant expected = expected_pass();
   recovery.note_pass(shortest_period_, expected, now);
   const schedule::Stall stall{now, now - std::min(expected, now)};
   if (!stall.is_long(shortest_period_)) return;
@@ -217,8 +234,11 @@ void Lane::note_lateness(Instant now) {
     Instant& deadline = deadlines_[index];
     if (deadline > now) continue;
     // A scan must first ask for inputs. The others do so with their frames, so it takes that turn.
-    if (seats_[index]->scan_due(deadline)) deadline += shortest_period_ / 2;
-    deadline = schedule::replayed(deadline, shortest_period_, stall);
+    const Instant outputs =
+        deadline + (seats_[index]->scan_due(deadline) ? shortest_period_ / 2 : Duration());
+    // What can still be in time for the watchdog goes at once.
+    if (now < outputs + shortest_period_ * 9 / 10) continue;
+    deadline = schedule::replayed(outputs, shortest_period_, stall);
   }
   earliest_.reset();
 }

@@ -75,6 +75,9 @@ class Lane {
   void swap_past(std::uint32_t controller, Past& past);
   void move_senders(std::uint32_t controller, const Senders& senders);
 
+  /// Call before each pass. If the lane has stood still, its partners learn at once that it runs
+  /// again. They would otherwise claim while it works off its backlog.
+  void tell_of_stall(Instant now);
   /// `arrived` is when the kernel received the datagram. Replies wait for `poll`.
   void receive(ByteView datagram, Instant arrived) {
     const net::Received only{datagram, {}, arrived};
@@ -132,6 +135,8 @@ class Lane {
 
   /// Asks the processor for what the seats will need to take these messages.
   void expect(ByteView payload) const;
+  /// By when the lane should have begun its next pass.
+  [[nodiscard]] Instant expected_pass() const;
   void note_lateness(Instant now);
   void run_due(Instant drained);
   /// Gives as many seats their turn as one round has room for, and then sends for them all.
@@ -168,6 +173,8 @@ class Lane {
   Instant wanted_at_ = kNever;
   /// When the last `poll` ended, if its scans took no longer than usual.
   Instant busy_until_ = kNever;
+  /// When `tell_of_stall` was last called.
+  Instant looked_at_ = Instant::min();
   /// What a scan of the last pass was planned to take, if that is more than a round allows.
   Duration longest_scan_{};
 };

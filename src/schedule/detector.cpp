@@ -69,6 +69,8 @@ Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths
   const bool is_first = !std::exchange(looked_, true);
   if (is_first) tested_at_ = paths.tested_at >= evidence_from_ ? paths.tested_at : Instant::min();
   if (tested_at_ > now - timing.test_retry) return {};
+  // A field that has stalled must not come back to a pile of tests, and one answers for all.
+  if (tested_ && !has_echo && paths.tested_at > now - timing.test_retry) return {};
   paths.tested_at = tested_at_ = now;
   if (has_echo) return {.test_hosts = true};
   const bool is_retest = std::exchange(tested_, true) && test_sent_ != kNever;

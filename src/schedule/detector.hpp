@@ -12,7 +12,7 @@
 //     from the others loses to its partners, which can find new standbys. A primary that is sure
 //     of the cut leaves them `Timing::blind` more, in case they are slow.
 //  5. If this lane has stalled, `after_stall`. Hosts that stall together then find each other
-//  again.
+//     again. If the partner's has, and says that it is back, `Timing::backlog`.
 //  6. The lane's lag has passed, if that is more than the suspicion. Callers put it in their terms.
 //
 // Nothing here bears on safety, and nothing here sends or reads a clock.

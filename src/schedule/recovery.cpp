@@ -42,7 +42,7 @@ void Recovery::advance(Duration period, Instant now) {
 }
 
 void Recovery::note_pass(Duration period, Instant expected, Instant now) {
-  if (expected >= now - period * 7 / 20) return;
+  if (!has_stalled(period, expected, now)) return;
   until_ = now + period * kPeriodsToRecover;
   // It has yet to make up for so much of the last one.
   const Duration left = std::max(stall_.ended + stall_.length, now) - now;

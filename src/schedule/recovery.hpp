@@ -24,14 +24,16 @@ class Recovery {
   /// Call in every pass. The lane should have got to it by `expected`.
   void note_pass(Duration period, Instant expected, Instant now);
 
-  /// Whether frames may be repeated a second or third time. While no segment answers, one
-  /// controller at a time finds out for all when they do again.
+  /// Whether frames or a claim may be repeated a second or third time. While no segment answers,
+  /// one controller at a time finds out for all when they do again.
   bool may_repeat_again(const Timing& timing, Instant now);
 
   [[nodiscard]] bool hears_field(const Timing& timing, Instant now) const {
     return field_heard_ > now - timing.frame_retry * 2 - lag_;
   }
   [[nodiscard]] bool is_on(Instant now) const { return now < until_ || lag_ > Duration(); }
+  /// The lane has stalled lately, so it is likely to again.
+  [[nodiscard]] bool is_unsteady(Instant now) const { return stall_.ended > now - 1min; }
   [[nodiscard]] const Stall& last_stall() const { return stall_; }
   /// How much longer than usual an exchange with another machine takes.
   [[nodiscard]] Duration lag() const { return lag_; }

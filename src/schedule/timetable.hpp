@@ -9,8 +9,8 @@ namespace vplc::schedule {
 
 /// For the scan that a copy holds, and the one after it.
 struct Timetable {
-  /// The first standby sends the held scan's frames. The primary does a `Timing::frame_retry`
-  /// later, to segments that have not answered.
+  /// The first standby sends the held scan's frames. The primary does up to a `Timing::frame_retry`
+  /// later (cover.hpp), to segments that have not answered.
   Instant outputs;
   /// A copy that has been heard since then has taken its turn at that.
   Instant turns_taken;
@@ -44,9 +44,14 @@ struct Stall {
   Instant ended = Instant::min();
   Duration length{};
 
-  /// No haste can save the outputs that it held up.
+  /// No haste can save most of the outputs that it held up.
   [[nodiscard]] bool is_long(Duration period) const { return length > period * 7 / 4; }
 };
+
+/// Whether a lane that should have run by `expected` has stood still.
+inline bool has_stalled(Duration period, Instant expected, Instant now) {
+  return expected < now - period * 7 / 20;
+}
 
 /// The earliest time after a lane's own stall for a step that takes another machine for failed.
 /// What held the lane up may have done the same to that machine, which needs as long again for its
@@ -60,8 +65,16 @@ inline Instant after_stall(const Timing& timing, const Stall& stall, Instant las
   return std::min(last_call, std::clamp(last_call - timing.period / 2, usual, at_ease));
 }
 
-/// When to do what fell due in a long stall. All at once, the most overdue would wait
-/// for the rest at every step. So it keeps its order, and half of its spacing.
+/// The same for sending frames in another copy's place. That fences nobody, so while it can save
+/// the outputs it leaves room for the lane's other work.
+inline Instant frames_after_stall(const Timing& timing, const Stall& stall, Instant last_frames) {
+  const Instant time = after_stall(timing, stall, last_frames);
+  return stall.ended < last_frames ? std::min(time, last_frames - timing.period * 3 / 10) : time;
+}
+
+/// When to do what fell due in a long stall, and is too late for the watchdog. All at once, the
+/// most overdue would wait for the rest at every step. So it keeps its order, and half of its
+/// spacing.
 inline Instant replayed(Instant due, Duration period, const Stall& stall) {
   const Instant began = stall.ended - stall.length;
   return stall.ended + (std::clamp(due, began, began + period) - began) / 2;

@@ -30,6 +30,11 @@ struct Timing {
   /// What is added to the suspicion if the partner's lane is heard. It is then only behind, and a
   /// takeover would add to its load.
   Duration grace = period / 5;
+  /// What a lane that is back from a stall needs for its overdue work. A takeover takes as long.
+  Duration backlog = period * 3 / 5;
+  /// How much before it is due a scan may start on a lane that stalls. The rest of the period is
+  /// for the answers to the last one. Whoever shortens the lead wants no such delay of writes.
+  Duration head_start = lead < period / 2 ? Duration() : period * 4 / 5 - lead;
   /// How late a claim may make the outputs, if there is cause to doubt that the partner has failed.
   Duration utmost = std::max(suspicion + grace - lead * 2 / 5, Duration());
   /// The most that a lane adds to a wait because all around it is slow. A death just then still

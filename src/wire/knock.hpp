@@ -1,6 +1,7 @@
 // A standby that is about to claim knocks at its primary's lane, which the kernel then interrupts.
 // A lane that is only busy says so. Both are sealed with the host key, have the sender's lane as
 // their payload, and have a version of their own, by which the kernel knows a knock.
+// A lane that has stood still says unasked that it is at work again. That word has one byte more.
 #pragma once
 
 #include "wire/codec.hpp"
@@ -16,6 +17,22 @@ inline Address sender_of(ByteView payload) {
   Address sender;
   Reader{payload}(sender);
   return sender;
+}
+
+/// Of an authentic word that its sender is at work.
+inline bool tells_of_stall(ByteView payload) {
+  Address sender;
+  Reader reader(payload);
+  reader(sender);
+  return reader.more();
+}
+
+inline void seal_word_of_stall(Datagram& datagram, Address lane, Envelope envelope,
+                               const Key& key) {
+  Writer writer(datagram.payload_room());
+  writer(lane, true);
+  envelope.version = kAtWork;
+  seal(datagram, writer.written().size(), envelope, key);
 }
 
 /// One lane's knocks and answers. The two share no state, so either may interrupt the other.

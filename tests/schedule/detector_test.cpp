@@ -62,6 +62,18 @@ TEST_F(DetectorTest, ASilentPartnerIsClaimedFromAfterTheSuspicion) {
   EXPECT_EQ(detector_.deadline(), kNever);
 }
 
+TEST_F(DetectorTest, OneControllerOfALaneAtATimeRepeatsATestThatHasNoAnswer) {
+  std::array<Detector, 12> lane;
+  for (Detector& each : lane) each.expect(timing_, kTerms);
+  int repeats = 0;
+  for (Instant now = at({}); now < at(12ms); now += 10us) {
+    for (Detector& each : lane)
+      repeats += each.look(timing_, {.now = now}, paths_).is_retest ? 1 : 0;
+  }
+  EXPECT_GT(repeats, 2);
+  EXPECT_LE(repeats, 12ms / timing_.test_retry);
+}
+
 TEST_F(DetectorTest, APartnerWhoseLaneIsHeardGetsAtMostTheGrace) {
   partner_heard_ = at(1ms);
   EXPECT_EQ(claim_time(), 4500us);

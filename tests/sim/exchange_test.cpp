@@ -394,7 +394,9 @@ class PlantedInLinks : public testing::Test {
   void alter(const std::function<void(wire::Values&)>& change) {
     World& world = plant_.world;
     const auto intercepts = [&world, change, this](const Packet& packet) {
-      const wire::Parcel parcel = parcels_of(packet.datagram).front();
+      const std::vector<wire::Parcel> parcels = parcels_of(packet.datagram);
+      if (parcels.empty()) return false;
+      const wire::Parcel& parcel = parcels.front();
       if (parcel.kind != wire::Kind::values || parcel.controller != receiver().id) return false;
       wire::Envelope envelope = wire::read_envelope(packet.datagram.bytes()).value();
       if (envelope.session == 0) return false;

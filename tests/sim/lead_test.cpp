@@ -185,6 +185,57 @@ TEST(Lead, AKillCostsOnlyTheWaitForARepeat) {
   });
 }
 
+TEST(Lead, ThePrimarySendsForADeadStandbyAsSoonAsAnswersAreOverdue) {
+  for (int step = 0; step < 10; ++step) {
+    Leading plant({.hosts = 4, .standbys = 2, .period = 100ms, .clients = 0});
+    EXPECT_LT(plant.gap_with_kill(step * 0.1, 1), 1.06) << step;
+  }
+}
+
+TEST(Lead, SlowAnswersDrawNoRepeat) {
+  Leading plant({.hosts = 3, .standbys = 2, .period = 10ms, .latency = 600us, .clients = 0});
+  const auto duplicates = [&] {
+    return plant.machine().effects()[static_cast<std::size_t>(coupler::Effect::duplicate)];
+  };
+  const std::uint64_t before = duplicates();
+  plant.run_periods(500);
+  EXPECT_EQ(duplicates(), before);
+}
+
+TEST(Lead, ALaneThatHasStalledScansEarlyForAMinuteAndItsOutputsKeepTheirTime) {
+  Leading plant({.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0});
+  // Now and then a review of the couplers keeps a scan at its usual time.
+  const auto longest_lead = [&] {
+    double longest = 0;
+    for (int scan = 0; scan < 4; ++scan) {
+      plant.run_to_scan();
+      const wire::Cycle cycle = plant.world.status(0).cycle;
+      longest = std::max(longest, plant.time_until([&] { return plant.applied() == cycle; }));
+    }
+    return longest;
+  };
+  EXPECT_NEAR(longest_lead(), 0.5, 0.03);
+  for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).freeze(plant.periods(0.9));
+  plant.run_periods(10);
+  plant.longest_gap();
+  EXPECT_NEAR(longest_lead(), 0.8, 0.03);
+  plant.world.run_for(61s);
+  EXPECT_NEAR(longest_lead(), 0.5, 0.03);
+  EXPECT_LT(plant.longest_gap(), 1.02);
+}
+
+TEST(Lead, APrimaryThatSaysThatItIsBackFromAStallHasTimeForItsBacklog) {
+  Leading plant({.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0});
+  plant.run_periods(0.9);
+  for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).freeze(plant.periods(0.5));
+  plant.world.network().impair({.affects = carrying(wire::Kind::sync),
+                                .until = plant.world.now() + plant.periods(0.9),
+                                .least_delay = plant.periods(0.5),
+                                .most_delay = plant.periods(0.5)});
+  plant.run_periods(8);
+  EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+}
+
 TEST(Lead, AScanWaitsForLateAnswersAndNobodyTakesOver) {
   Leading plant;
   const wire::Cycle cycle = plant.world.status(0).cycle;

@@ -275,6 +275,15 @@ TEST_F(Running, AGapsFloorEndsWhenTheFirstCopyRunsAgain) {
   EXPECT_THAT(to_text(report), HasSubstr("2.50 periods  2.07 periods       0.43 periods"));
 }
 
+TEST_F(Running, ALongStallStillCountsAfterAFloodOfShortOnes) {
+  for (int i = 0; i < 300'000; ++i) stall(2, 3ms);
+  stall(primary_, 16ms);
+  stall(standby_, 16ms);
+  pause(15ms);
+  beats(5);
+  EXPECT_EQ(expect(Verdict::late).periods[0].worst.at(0).floor, 20700us);
+}
+
 TEST_F(Running, AMissIsAvoidableIfItsFloorIsUnderOneAndAHalfPeriods) {
   const auto miss = [&] {
     pause(15ms);

@@ -4,6 +4,7 @@
 
 #include "wire/group_messages.hpp"
 #include "wire/host_messages.hpp"
+#include "wire/knock.hpp"
 #include "wire/link_messages.hpp"
 #include "wire/padding.hpp"
 
@@ -143,10 +144,16 @@ std::string text_of(const wire::Parcel& parcel) {
   return "unknown";
 }
 
+bool says_at_work(const wire::Datagram& datagram) {
+  const auto envelope = wire::read_envelope(datagram.bytes());
+  return envelope && envelope->version == wire::kAtWork;
+}
+
 }  // namespace
 
 std::vector<wire::Parcel> parcels_of(const wire::Datagram& datagram) {
   std::vector<wire::Parcel> parcels;
+  if (says_at_work(datagram)) return parcels;
   for (wire::Reader reader(wire::payload_of(datagram.bytes())); reader.more();) {
     const wire::Parcel parcel = wire::read_parcel(reader);
     if (parcel.kind != wire::Padding::kKind) parcels.push_back(parcel);
@@ -160,6 +167,7 @@ std::string describe(wire::ScanId scan) {
 
 std::string describe(const wire::Datagram& datagram) {
   using namespace wire;
+  if (says_at_work(datagram)) return "[at work]";
   std::string result;
   for (const Parcel& parcel : parcels_of(datagram)) {
     result += fmt::format(

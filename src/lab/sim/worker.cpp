@@ -234,16 +234,20 @@ void Worker::wake_at(Duration time) {
 void Worker::pass() {
   next_pass_ = kForever;
   if (timeline_.now() < host_.frozen_until_) return wake_at(host_.frozen_until_);
-  if (cpu_ != nullptr && cpu_->free_at(timeline_.now()) > timeline_.now()) {
+  const bool has_turn =
+      std::exchange(keeps_cpu_, false) && cpu_->finish(timeline_.now(), {}) == timeline_.now();
+  if (cpu_ != nullptr && !has_turn && cpu_->free_at(timeline_.now()) > timeline_.now()) {
     time_ = cpu_->free_at(timeline_.now());
     return wake_at(time_);
   }
   time_ = stretched_until_ = timeline_.now();
+  if (!has_turn) turn_began_ = time_;
   report_stall();
   const Instant drained = now();
   Instant next;
   {
     const Running lane(true);
+    lane_->tell_of_stall(drained);
     for (; !inbox_.empty() && inbox_.front().arrived <= time_; inbox_.pop_front()) {
       time_ += kReceiveCost;
       if (cpu_ != nullptr)
@@ -258,6 +262,13 @@ void Worker::pass() {
   }
   time_ += kPassCost;
   stretch_work();
+  // As a real lane does while it waits for votes.
+  keeps_cpu_ = cpu_ != nullptr && lane_->is_taking_over(drained) &&
+               pass_began_ - turn_began_ < lane_->shortest_period() / 10 * 3;
+  if (keeps_cpu_) {
+    cpu_->occupy_until(time_ + 2 * kClockCost);
+    return wake_at(time_);
+  }
   // A lane that waits for the CPU goes before this one's next pass.
   if (cpu_ != nullptr) cpu_->occupy_until(std::exchange(time_, time_ + kClockCost));
   wake_at(std::min(host_.clock_.when(next), inbox_.empty() ? kForever : inbox_.front().arrived));

@@ -96,6 +96,9 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   replica::Overrun* overrun_ = nullptr;
   Duration program_began_{};
   Duration pass_began_{};
+  /// When it last got its shared CPU, and whether the next pass is part of that turn.
+  Duration turn_began_{};
+  bool keeps_cpu_ = false;
   Duration next_pass_ = kForever;
   std::deque<Packet> inbox_;
   std::vector<std::function<void(replica::Lane&)>> posted_;

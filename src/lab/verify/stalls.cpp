@@ -5,7 +5,7 @@
 namespace vplc::verify {
 namespace {
 
-/// An overloaded machine has thousands a second. Later misses then go unexplained.
+/// An overloaded machine has thousands a second. The shorter half is then forgotten.
 constexpr std::size_t kMostThreadStalls = 1 << 18;
 
 Duration shared(Interval one, Interval other) {
@@ -32,9 +32,14 @@ Duration covered(Interval time, std::span<const Interval> intervals) {
 void Stalls::add(record::Role role, const record::Stalled& event) {
   if (event.thread == Address{}) {
     field_.push_back({event.from, event.until});
-  } else if (threads_.size() < kMostThreadStalls) {
-    threads_.push_back({role, event.thread, {event.from, event.until}});
+    return;
   }
+  if (threads_.size() == kMostThreadStalls) {
+    std::ranges::nth_element(threads_, threads_.begin() + kMostThreadStalls / 2, std::greater{},
+                             [](const OfThread& stall) { return stall.time.length(); });
+    threads_.resize(kMostThreadStalls / 2);
+  }
+  threads_.push_back({role, event.thread, {event.from, event.until}});
 }
 
 void Stalls::close(std::span<const Interval> machine_stops, std::size_t hosts) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/footprint.hpp"
+#include "wire/knock.hpp"
 #include "wire/padding.hpp"
 
 namespace vplc::replica {
@@ -33,9 +34,11 @@ void Outbox::rekey(std::uint32_t key_name, const Key& key) {
   }
 }
 
-void Outbox::note_heard(Address lane, Instant arrived) {
+void Outbox::note_at_work(Address lane, Instant arrived, bool has_stalled) {
   for (Channel& channel : channels_) {
-    if (channel.envelope.destination == lane) channel.heard_at = arrived;
+    if (channel.envelope.destination != lane) continue;
+    channel.heard_at = arrived;
+    if (has_stalled) channel.back_at = arrived;
   }
 }
 
@@ -75,6 +78,18 @@ void Outbox::send_stranger(ChannelIndex channel) {
   ++envelope.version;
   wire::seal(datagrams_[0], 0, envelope, channels_[channel].key);
   platform_.send({datagrams_.data(), 1});
+}
+
+void Outbox::send_word_of_stall(Address self, Instant since) {
+  flush();
+  std::size_t count = 0;
+  for (Channel& channel : channels_) {
+    if (channel.heard_at < since) continue;
+    channel.envelope.advance();
+    wire::seal_word_of_stall(datagrams_[count++], self, channel.envelope, channel.key);
+    if (count == kBatch) platform_.send({datagrams_.data(), std::exchange(count, 0)});
+  }
+  if (count > 0) platform_.send({datagrams_.data(), count});
 }
 
 void Outbox::flush() {

@@ -31,6 +31,9 @@ class Outbox {
   /// Sends an empty datagram in a later protocol, which every release answers with an alarm.
   void send_stranger(ChannelIndex channel);
 
+  /// Tells each lane that has been heard `since` that this one, at `self`, runs again.
+  void send_word_of_stall(Address self, Instant since);
+
   void flush();
   void outline(Footprint& lines, ChannelIndex channel) const;
 
@@ -38,7 +41,9 @@ class Outbox {
   /// When the lane at the far end last sent a record or an acknowledgement, of any controller.
   [[nodiscard]] Instant heard_at(ChannelIndex channel) const { return channels_[channel].heard_at; }
   void note_heard(ChannelIndex channel, Instant arrived) { channels_[channel].heard_at = arrived; }
-  void note_heard(Address lane, Instant arrived);
+  void note_at_work(Address lane, Instant arrived, bool has_stalled);
+  /// When that lane last said that it runs again after a stall.
+  [[nodiscard]] Instant back_at(ChannelIndex channel) const { return channels_[channel].back_at; }
 
  private:
   static constexpr std::size_t kBatch = 64;
@@ -49,6 +54,7 @@ class Outbox {
     Key key;
     std::size_t open_datagram = kNone;
     Instant heard_at = Instant::min();
+    Instant back_at = Instant::min();
   };
 
   /// Until it is sealed, a datagram's size is that of its payload.

@@ -65,8 +65,9 @@ void Releaser::pass_on(const Terms& terms, Instant at, Instant now) {
   retry_at_ = pass_on_at_ = kNever;
 }
 
-void Releaser::watch(const Terms& terms, Instant by, SeatIndex sender) {
+void Releaser::watch(const Terms& terms, Instant by, SeatIndex sender, Duration sooner) {
   terms_ = terms;
+  sooner_ = sooner;
   sender_ = sender;
   retry_at_ = pending() != 0 ? by : kNever;
   watching_ = true;
@@ -118,11 +119,12 @@ bool Releaser::sender_is_silent() const {
 
 void Releaser::poll(Instant now) {
   if (now >= pass_on_at_) hurry(now);
-  if (now < retry_at_) return;
+  if (now < repeat_at()) return;
+  sooner_ = {};
   const Timing& timing = context_.timing;
   const Instant excused_until = context_.after_stall(terms_.last_frames);
   if (now < excused_until && !std::exchange(was_put_off_, true)) {
-    retry_at_ = excused_until;
+    retry_at_ = std::max(retry_at_, excused_until);
     return;
   }
   const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 ||
@@ -134,7 +136,9 @@ void Releaser::poll(Instant now) {
     for (const wire::PostIndex post : Bits(posts)) send(post, true);
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
   }
-  retry_at_ = ++retries_ < kMostRetries ? now + timing.frame_retry + context_.lag() : kNever;
+  retry_at_ = ++retries_ < kMostRetries
+                  ? std::max(now, retry_at_) + timing.frame_retry + context_.lag()
+                  : kNever;
 }
 
 void Releaser::repeat_now() {

@@ -30,8 +30,10 @@ class Releaser {
   void pass_on(const Terms& terms, Instant at, Instant now);
   /// Sends at once what it is holding.
   void hurry(Instant now) { pass_on(terms_, now, now); }
-  /// The other copy sends the frames. They are sent from here if no answer has come by `by`.
-  void watch(const Terms& terms, Instant by, SeatIndex sender = wire::kNoSeat);
+  /// The other copy sends the frames. They are sent from here if no answer has come by `by`,
+  /// less `sooner`. Further repeats count from `by`, as the field may only have become slower.
+  void watch(const Terms& terms, Instant by, SeatIndex sender = wire::kNoSeat,
+             Duration sooner = {});
   void on_answer(const wire::Answer& answer);
   void poll(Instant now);
   /// The next scan is about to replace a late one, and its own frames may be too late to make up
@@ -40,7 +42,7 @@ class Releaser {
   /// To every post that has not applied the scan, however silent it has been.
   void repeat_now();
 
-  [[nodiscard]] Instant deadline() const { return std::min(retry_at_, pass_on_at_); }
+  [[nodiscard]] Instant deadline() const { return std::min(repeat_at(), pass_on_at_); }
   [[nodiscard]] bool holding() const { return pass_on_at_ != kNever; }
   [[nodiscard]] bool will_repeat() const { return retry_at_ != kNever; }
   [[nodiscard]] std::uint32_t retries() const { return retries_; }
@@ -65,6 +67,7 @@ class Releaser {
   [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
   /// Nothing suggests that the member has sent the frames at all.
   [[nodiscard]] bool sender_is_silent() const;
+  [[nodiscard]] Instant repeat_at() const { return will_repeat() ? retry_at_ - sooner_ : kNever; }
   void halt_removed();
   /// With `halting`, the frame is for those couplers only, and sends them safe.
   void send(wire::PostIndex post, bool repeat, CouplerSet halting = 0);
@@ -110,6 +113,7 @@ class Releaser {
   /// A stall of this lane has delayed a repeat of this scan. A second one does not.
   bool was_put_off_ = false;
   Instant retry_at_ = kNever;
+  Duration sooner_{};
   Instant pass_on_at_ = kNever;
 };
 

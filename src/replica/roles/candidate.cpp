@@ -326,9 +326,16 @@ Turn Candidate::poll(Instant drained) {
     start_round(Step::promise);
   } else if (drained >= retry_at_) {
     const Timing& timing = copy_.context.timing;
+    Services& services = copy_.context.services;
+    const bool is_overdue = drained - asked_at_ >= timing.period;
+    // With no vote for two requests, the field is more likely behind than both are lost.
+    if (!is_overdue && voted_posts_ == 0 && asked_at_ != round_began_ &&
+        !services.recovery.may_repeat_again(timing, drained)) {
+      retry_at_ = drained + timing.stagger;
+      return Turn::stay;
+    }
     // A repeat draws two datagrams from each post.
-    const bool affordable =
-        drained - asked_at_ >= timing.period || copy_.context.services.spare_effort.spend(2);
+    const bool affordable = is_overdue || services.spare_effort.spend(2);
     retry_at_ = asked_at_ + timing.period;
     if (affordable) ask(copy_.context.now());
   }

@@ -147,13 +147,19 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   // A partner that was silent throughout a long stall has most likely shared it.
   const schedule::Stall& stall = context.services.recovery.last_stall();
   const Duration period = context.timing.period;
-  if (stall.is_long(period) && stall.ended - stall.length > due - period)
-    last_call = Instant::min();
-  const auto orders = detector.look(
-      context.timing,
-      {drained, heard, neighbours != 0 || ranks_second, can_leave_it,
-       context.after_stall(last_call), context.recovers(drained), context.now() - drained},
-      context.services.paths);
+  const Instant last_scan = due - period - context.timing.head_start;
+  if (stall.is_long(period) && stall.ended - stall.length > last_scan) last_call = Instant::min();
+  Instant excused = context.after_stall(last_call);
+  if (partner != wire::kNoSeat) {
+    // It may stall again at once, so it is not waited for past a claim that can save the outputs.
+    const Instant back = context.back_at(partner);
+    const Instant limit = back < last_call ? last_call : kNever;
+    excused = std::max(excused, std::min(back + context.timing.backlog, limit));
+  }
+  const auto orders = detector.look(context.timing,
+                                    {drained, heard, neighbours != 0 || ranks_second, can_leave_it,
+                                     excused, context.recovers(drained), context.now() - drained},
+                                    context.services.paths);
   if (orders.knock && !is_primary) {
     context.knock(partner, drained);
     detector.await_answer(context.timing, context.now());

@@ -356,7 +356,8 @@ Instant Follower::doubt_at() const {
     const Instant overdue = copy_.due + copy_.scan_allowance + timing.doubt;
     at = std::min(at - timing.stagger, std::max(times.second_sends, overdue));
   }
-  return std::max(at, copy_.context.after_stall(times.last_frames));
+  return std::max(at, in_reserve_ ? copy_.context.frames_after_stall(times.last_frames)
+                                  : copy_.context.after_stall(times.last_frames));
 }
 
 /// If the sibling has the record, the fault is with this copy, and a claim would only do harm.

@@ -315,7 +315,7 @@ Turn Primary::dispatch(Instant now) {
   const std::optional<Record> record = std::exchange(unsent_, std::nullopt);
   if (!record) return Turn::stay;
   Context& context = copy_.context;
-  const Duration waited = std::min(now - record->ready_by, context.timing.period / 4);
+  const Duration waited = std::clamp(now - record->ready_by, Duration(), context.timing.period / 4);
   copy_.usual_wait += (waited - copy_.usual_wait) / 8;
   sender_ = group_.send_record(*record, now);
   first_scan_by_ = Instant::min();
@@ -413,14 +413,16 @@ void Primary::release(Instant now) {
   }
   if (paired) copy_.note(Milestone::acknowledged);
   if (passed_on) {
+    const Duration sooner = timing.frame_retry - cover_.next_wait(timing);
     copy_.releaser.watch(
         terms(),
         sent_at + timing.frame_retry / (is_late && !recovers ? 4 : 1) + copy_.context.lag(),
-        sender_);
+        sender_, is_late || recovers ? Duration() : sooner);
   } else {
     copy_.releaser.release(terms(), now);
   }
   frames_ = Frames::sent;
+  sent_at_ = sent_at;
   postpone_at_ = std::max(sent_at, copy_.due) + timing.suspicion / 2;
   if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, sent_at)) {
     copy_.context.activity.count_gap(*gap, copy_.context.pace());
@@ -438,7 +440,27 @@ Instant Primary::scan_at() const {
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
   const Instant latest = copy_.timetable().last_scan;
   return waits ? std::max(latest, answers_by_)
-               : std::clamp(succession_.probe_ends(), copy_.due, latest);
+               : std::clamp(succession_.probe_ends(), copy_.due - head_start(), latest);
+}
+
+/// Once the inputs are in, only the standbys' timer is left to wait for. A lane that stalls now and
+/// then scans at once, so a stall must be that much longer to delay the outputs. Moves, repeats and
+/// clients' calls need the time between two scans, and links have a timetable of their own.
+Duration Primary::head_start() const {
+  const Context& context = copy_.context;
+  if (!context.services.recovery.is_unsteady(copy_.due)) return {};
+  const Releaser& releaser = copy_.releaser;
+  const bool is_done = frames_ == Frames::sent && secure_ && copy_.held.cycle != inherited_ &&
+                       releaser.delivered() && releaser.retries() == 0;
+  const bool is_calm = clients_.empty() && !usher_.is_needed() &&
+                       group_.holders() == context.wanted_standbys() &&
+                       std::cmp_equal(std::ranges::distance(group_.feeds()), group_.holders()) &&
+                       !group_.dismissing() && succession_.review_at() == kNever &&
+                       succession_.probing() == wire::kNoSeat;
+  const bool holds_outputs = copy_.outputs_due() != Instant::min();
+  return is_done && is_calm && holds_outputs && context.exchange == nullptr
+             ? context.timing.head_start
+             : Duration();
 }
 
 /// Tells the rivals that the scan is waiting, or they would take this copy for dead.
@@ -609,13 +631,22 @@ void Primary::stand_back(SeatIndex bidder) {
   outbid_at_ = std::min(outbid_at_, now + wait);
 }
 
+void Primary::time_answer(const wire::Answer& answer, Instant arrived) {
+  const Timing& timing = copy_.context.timing;
+  if (answer.needed_repeat) return cover_.note_repeat(timing);
+  if (frames_ == Frames::sent && answer.asked == copy_.held.cycle &&
+      !has_bit(copy_.releaser.heard(), answer.post)) {
+    cover_.note_answer(timing, arrived - sent_at_);
+  }
+}
+
 Turn Primary::on_answer(const wire::Answer& answer, Instant arrived) {
   if (answer.committed > copy_.epoch) return Turn::yield;
   if (recruiter_.on_answer(answer)) return Turn::stay;
   copy_.note_echo(detector_, answer, arrived);
   if (inputs_by_ != Instant::min()) {
-    const Instant now = copy_.context.now();
-    if (!lacks_inputs_after_gap(now)) inputs_by_ = std::min(inputs_by_, now);
+    // By its arrival, so that the scan runs in this pass.
+    if (!lacks_inputs_after_gap(copy_.context.now())) inputs_by_ = std::min(inputs_by_, arrived);
   }
   if (answer.promised > copy_.epoch) {
     // A claim would not reach a segment with no voter, so that promise would stand for ever.
@@ -627,6 +658,7 @@ Turn Primary::on_answer(const wire::Answer& answer, Instant arrived) {
     // The standby that was to send the frames may be cut from the field.
     const bool none_came = answer.needed_repeat && copy_.releaser.heard() == 0;
     if (none_came && group_.size() > 1 && sender_ != wire::kNoSeat) group_.note_failure(sender_);
+    time_answer(answer, arrived);
     copy_.releaser.on_answer(answer);
     notifier_.on_answer({copy_.epoch, copy_.held.cycle}, answer);
     if (frames_ == Frames::withheld && detector_.waiting()) defer_to_standbys();

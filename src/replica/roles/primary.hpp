@@ -11,6 +11,7 @@
 #include "replica/roles/succession.hpp"
 #include "replica/roles/usher.hpp"
 #include "replica/status.hpp"
+#include "schedule/cover.hpp"
 
 namespace vplc::replica {
 
@@ -50,6 +51,9 @@ class Primary {
   [[nodiscard]] bool may_scan_ahead() const {
     return scans_ahead_ && copy_.held.cycle == inherited_;
   }
+  /// How much before it is due the next scan may start.
+  [[nodiscard]] Duration head_start() const;
+  void time_answer(const wire::Answer& answer, Instant arrived);
   [[nodiscard]] bool awaits_standby() const;
   /// Whether the couplers may be sent safe, though it awaits a standby.
   [[nodiscard]] bool may_halt_alone(Instant now) const;
@@ -98,6 +102,9 @@ class Primary {
   /// The newest scan's, until its lane's round ends.
   std::optional<Record> unsent_;
   Frames frames_ = Frames::withheld;
+  /// When the frames of the held scan left, or were to.
+  Instant sent_at_;
+  schedule::Cover cover_;
   /// The standby that was told to send them, if any.
   SeatIndex sender_ = wire::kNoSeat;
   /// When frames that are `early` leave from here.
