@@ -5,7 +5,8 @@ the rules seen in OpENer. The end of a connection makes the count 0. It takes ou
 itself, to know which machine sent them. SIGUSR1 has the first adapter send five bad packets.
 
 $ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
-sends inputs a fifth late, and "port-2222" sends them from that port.
+sends inputs a fifth late, and "port-2222" sends them from that port. With "runs-once" its status
+says "run" in only one answer, which it logs.
 """
 
 import asyncio
@@ -33,7 +34,7 @@ class Adapter:
     def __init__(self, ip):
         self.ip, self.owner, self.last, self.count = ip, None, None, 0
         self.port, self.sender = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
-        self.jam_in_scan = None
+        self.jam_in_scan, self.is_mute = None, False
         self.port.bind((ip, 2222))
         self.sender.bind((ip, 0))
         if "port-2222" in QUIRKS:
@@ -118,7 +119,10 @@ class Adapter:
             stranger.sendto(good, to)
 
     def identity(self):
-        status = 0x30 if not self.owner else 0x61 if self.runs else 0x71
+        status = 5 if self.is_mute else 0x30 if not self.owner else 0x61 if self.runs else 0x71
+        if status == 0x61 and "runs-once" in QUIRKS:
+            self.is_mute = True
+            self.log("said run")
         item = struct.pack("<H16xHHHBBHI5pB", 1, 65000, 12, 7, 2, 1, status, 1, b"mock", 3)
         return struct.pack("<HHH", 1, 0x0C, len(item)) + item
 

@@ -127,9 +127,11 @@ void Driver::begin(device::Waits& waits, Instant now) {
                      writes() ? Session::Goal::replace : Session::Goal::open, now);
     return;
   }
-  if (inherited_.own_ip != station_->ip())
+  if (inherited_.own_ip != station_->ip()) {
+    proof_.note_earlier_service();
     throw std::runtime_error(
         "its connection is another host's, since its 'originator' is \"host\"");
+  }
   link_up(inherited_, watchdog_, Duration(), now);
   link_->lag.inherit(watchdog_ + Lag::kSlack, now);
   proof_.inherit(inherited_.is_unproven == 0, first_timeout(), now);

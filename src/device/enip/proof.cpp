@@ -25,9 +25,11 @@ constexpr Duration kUsualDelay = 1s;
 void Proof::begin(Duration first_timeout, Instant now) {
   const bool is_starved = standing_ == Standing::starved && now - kQuickestReturn <= timed_out_at_;
   // A status that never turns may keep an adapter out at the start, but not after every trip.
-  const bool asks = !has_connected_ || tells_;
+  const bool awaits_status = !has_connected_ || tells_;
+  // A successor has yet to learn whether it turns.
+  const bool asks = !std::exchange(has_begun_, true) || tells_;
   inherit(false, first_timeout, now);
-  if (asks) standing_ = Standing::denied;
+  if (awaits_status) standing_ = Standing::denied;
   if (is_starved) standing_ = Standing::starved;
   starves_from_ = now + first_timeout * 3 / 4;
   inquires_ = is_first_question_ = asks;

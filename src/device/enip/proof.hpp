@@ -19,6 +19,8 @@ class Proof {
   void begin(Duration first_timeout, Instant now);
   /// For another host's, whose adapter is in service.
   void inherit(bool is_proven, Duration first_timeout, Instant now);
+  /// For another host's that cannot be carried on. The next follows a trip, and not a start.
+  void note_earlier_service() { has_connected_ = true; }
   void note_silence(Instant since, Instant now);
   /// The connection has ended.
   void end();
@@ -55,6 +57,8 @@ class Proof {
   Address adapter_;
   Standing standing_ = Standing::proven;
   bool has_connected_ = false;
+  /// This host has opened a connection itself.
+  bool has_begun_ = false;
   /// Its status has turned to "run" before.
   bool tells_ = false;
   Instant timed_out_at_ = kNever;

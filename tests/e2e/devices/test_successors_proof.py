@@ -1,0 +1,35 @@
+"""What a successor makes of an adapter's status, when it has to open a connection."""
+
+from adapter_line import AdapterLine
+
+
+class Successor(AdapterLine):
+    quirks = "runs-once"
+    watchdog_ms = 1000
+
+    def wait_for_a_successor(self, victim):
+        self.wait_for(lambda: self.writer() not in (victim, "host-") and self.count("valves"),
+                      "another writer")
+
+
+class MovingAddress(Successor):
+    def test_it_asks_an_adapter_that_has_rebooted(self):
+        self.reset_motor()
+        victim = self.writer()
+        with self.dead(victim):
+            self.wait_for_a_successor(victim)
+            self.valves.kill()
+            self.valves.wait()
+            self.start_valves()
+            self.wait_for(lambda: "said run" in str(self.valves_events()), "the question")
+
+
+class OwnAddresses(Successor):
+    originator = "host"
+
+    def test_a_status_that_never_turns_keeps_no_adapter_out(self):
+        self.reset_motor()
+        victim = self.writer()
+        with self.dead(victim):
+            self.wait_for_a_successor(victim)
+            self.assertNotIn("seems to get no outputs", self.last_words(1_000_000))
