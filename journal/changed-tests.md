@@ -685,3 +685,13 @@ A model that made none of these changes read them.
 |---|---|
 | `MC_Power` became `MC_TorqueControl` | As strict. The first now runs, and the message must name the block that does not |
 | `Tc2_MC2.MC_Power` became `Tc2_System.ADSREAD` | As strict, for a library that is still refused |
+
+## Stock I/O, by a second reader
+
+| Change | Verdict of a model tester |
+|---|---|
+| The expected failure `test_an_adapter_that_gets_no_outputs_is_noticed` became `NoOutputsFromTheStart` | Another case, and stricter for its bug: no scan may run, also after a takeover. The old one blocked the outputs of a proven connection, and demanded a trip after 3 s of a `watchdog` of 20 s. **It would still fail,** and was wrong to demand that. `NoOutputs` has that case with a `watchdog` of 1 s |
+| `NoOutputs` uses adapters with no status, and waits for a new connection | As strict for those. No test takes the outputs from a running adapter whose status tells |
+| `NoInputs` uses a stateful firewall | Stricter |
+| `test_a_drill_checks_what_was_sent` pins the mock, and demands fresh inputs at the end | Stricter |
+| `EnipDriver` flushes the outbox, and the freezer stops in `sendmmsg` | As strict. They follow the new way of sending |

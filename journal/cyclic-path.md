@@ -80,5 +80,5 @@ The worst death comes just before a scan's outputs, so the gap is two periods an
 | 900 simulated adapters on three hosts at 100 ms, 3 deaths | 1.87 | None |
 | 300 at 10 ms, 4 deaths | **4.24** | None |
 
-The machine stood still for up to 30 ms at times, so the last row shows nothing but that. A first try of 100 deaths with OpENer at 20 ms ended early and lost its figures: stalls had moved the controller three times in a second, and after the next death no host took over. That was not traced.
+The machine stood still for up to 30 ms at times, so the last row shows nothing but that. A first try of 100 deaths with OpENer at 20 ms ended early and lost its figures: stalls had moved the controller three times in a second, and after the next death no host took over. That is [a death after a stall](bugs/kb20-stall-then-death.md#with-stock-devices), as in 0.7.0.
 With the RPI equal to the period, inputs were up to 3.7 periods old across a death, since a successor's first scan has those of the scan before.

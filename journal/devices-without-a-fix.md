@@ -67,8 +67,19 @@ An old output followed a newer one 6 times in three minutes, and twice in two wi
 The moves under 3% of loss were of the second kind and, for each of those, a return of the third. All six needed a device that carries out a write after a later one from another connection, which the manual rules out.
 
 The other way was for the successor to wait for its predecessor's word. That needs a new message, and a lost write would then pause the outputs for as long as the successor waits. With the way chosen it only puts off the handover.
-After eight periods or 2 s it goes ahead anyway, or a device that always takes over half a period would keep a host from being drained. With the default `watchdog`, one that has held a write for so long has tripped.
+After eight periods or 2 s it goes ahead anyway, or a device that always takes over half a period would keep a host from being drained. With the default `watchdog` and a period of up to a third of a second, one that has held a write for so long has tripped.
 
 **A pulse during a death.** A proof holds only for a device that one host at a time may read: one whose watchdog any request feeds, or an adapter with unicast inputs. For all others it is a missing feature, and the loss is told by status bit 4.
 
 In the manual's table, the rows on an adapter's outputs and inputs have [their arguments](evidence-from-devices.md#an-adapters-outputs) elsewhere. The row on rebooted couplers was not tried. Those on disks and resumes belong to other entries.
+
+## A second reader of those two
+
+Another model tester checked them by reading.
+
+| Case | Verdict |
+|---|---|
+| The primary dies | It holds |
+| It moves since the device is silent | It holds if the write's acknowledgement is lost too. Otherwise a successor that read the outputs back could tell the histories apart, on a device that allows that |
+| It is drained | It is a fix only for writes that are held for under eight periods and 2 s. At periods over a third of a second the handover goes ahead before the default `watchdog` has run out, so an old write can still follow a new one with no trip |
+| A pulse during a death | **It is still no proof for the devices that it names.** An adapter with unicast inputs may take an input-only connection from the standby. A standby that reads only while it gets scans would feed a watchdog for about a period too long, and no more. The proof holds for a device that serves one reader |

@@ -33,7 +33,7 @@ With `originator = "host"` nothing is tested, since every takeover trips the ada
 | An alarm after a timeout, and no service after a connection that ended just when a starved one would | Kept for an adapter whose status cannot tell. The program runs blind for 10 s once, under an alarm |
 
 By its source, OpENer's status is 0 until its first packet, and then stays at "run" for good. So any status but "run" keeps an adapter out, and a "run" that was there before proves nothing.
-An adapter whose status never turns costs a start 12.5 s. It is not kept out after a trip, where ten periods would become as long. A successor inherits the alarm with the connection, and opens a new one to an adapter that is out of service.
+An adapter whose status never turns costs a start 12.5 s. It is not kept out after a trip, where ten periods would become as long. A takeover with `originator = "host"` counts as such a trip. A successor asks once more on its first connection, or a sound adapter would have the alarm after each trip. It inherits the alarm with the connection, and opens a new one to an adapter that is out of service.
 An adapter that a deploy adds gets only idle packets until it is driven, so it can have the alarm, but is not kept out.
 On a proven connection, lost outputs still show only when the adapter times out. Asking all the time would not help, since the status stays at "run" until then.
 A model tester pulled a cable for 1 s, 9 s after a connection had opened. That passed for starving, and the line stood for 13 s where 0.7.0 took 0.7 s. So an adapter now counts as starved only if it takes its next connection within half a second.

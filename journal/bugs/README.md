@@ -38,6 +38,7 @@
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
+- [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
 
 ### Drills and tests

@@ -32,3 +32,17 @@ Twenty were traced.
 
 On real processes, about twenty drills of six hosts ran on two CPUs beside busy loops, and no status showed `lost`. One report still counted 13 controllers as lost.
 All had been protected again after its only kill, and the plant had then [collapsed](kb27-slow-spell.md). A report counts a controller whose couplers are left without outputs at the end, whatever the cause.
+
+## With stock devices
+
+A run with OpENer at 20 ms ended with no takeover, though the dead primary's last log line said `protected`. Its standby claimed from the primary's next epoch, which that log did not have. So the primary had died within the log's 50 ms of a claim of its own.
+
+On three hosts the voters are the hosts' own witnesses. A rescue needs every voter, so none can follow a death. The controller is therefore lost if its primary dies after a claim and before it has paired a standby, or while it has dropped a stalled host's witness and is its own only voter.
+
+| Stalls of up to 6 periods on all hosts, and then the primary's death | Deaths | Lost |
+|---|--:|--:|
+| 0.7.0, with OpENer at 20 ms | 14 | 6 |
+| 0.8.0, the same | 53 | 10 |
+| The simulator, with fewer stalls | 9,960 | 772 |
+
+In the simulator, none of those 772 primaries showed `protected` as it died. On real processes `vplc resume` brought each controller back.
