@@ -45,7 +45,9 @@ TEST(Steward, SendsNothingAfterASleepUntilAScanHasBegunSince) {
   Machine machine;
   Steward steward(machine);
   device::Waits waits;
-  PortOrders orders{.io = std::make_shared<IoMap>(), .period = 1s, .served = 1, .devices = {{}}};
+  const auto io = std::make_shared<IoMap>();
+  io->couplers.resize(1);
+  PortOrders orders{.io = io, .period = 1s, .served = 1, .devices = {{}}};
   const auto sends = [&](Duration now, std::optional<Duration> scan_began) {
     if (scan_began) {
       orders.lease = Instant(*scan_began) + Lease::length(orders.period);
