@@ -63,5 +63,26 @@ TEST(TwoRooms, OneHostAndTheWitnessRestartWithEveryWrite) {
   }
 }
 
+TEST(TwoRooms, TheWitnessKnowsThatTheOtherRoomRanOnAlone) {
+  for (const std::uint32_t first : {0, 1}) {
+    const Shape shape{.hosts = 3, .period = 10ms, .clients = 0, .restarts_unasked = true};
+    Scenario plant(shape, two_rooms(shape, 1));
+    plant.world.excuse_deadlines();
+    plant.world.run_for(2s);
+    lose_room(plant, first);
+    plant.world.run_for(3s);
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    black_out(plant);
+    for (const std::uint32_t host : {first, 2U}) plant.host(host).start();
+    plant.world.run_for(8s);
+    EXPECT_TRUE(plant.machine().safe()) << first;
+    EXPECT_FALSE(plant.world.resume(0));
+    plant.host(1 - first).start();
+    plant.world.run_for(5s);
+    EXPECT_TRUE(plant.machine().driven());
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

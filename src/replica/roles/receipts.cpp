@@ -75,7 +75,11 @@ void Receipts::mark(std::uint64_t disks, bool is_routine) {
       seat == context.spec.seat ? copy_.saved_cycle() : group_.find(seat)->saved_cycle();
   // A disk that has left may have an earlier one.
   if (cycle <= alone_from_) return;
-  send({cycle, static_cast<std::uint8_t>(disks)}, disks, !has_marked_, false);
+  // A witness may be one of a majority that starts without this disk, and has no state to show it.
+  std::uint64_t told = disks;
+  for (const SeatIndex each : Bits(hosted_seats(context)))
+    told |= context.spec.seats[each].witness ? bit(each) : 0;
+  send({cycle, static_cast<std::uint8_t>(disks)}, told, !has_marked_, false);
   has_marked_ = true;
 }
 

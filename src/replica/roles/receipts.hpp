@@ -4,7 +4,8 @@
 //  - A write is answered once a third disk has it or its receipt, or else the answer says so.
 //  - A seat that is down, or whose disk hangs, holds up the writes of one moment, and no later
 //  ones.
-//  - A receipt that names one disk marks a run that has no other. Only that disk gets it.
+//  - A receipt that names one disk marks a run that has no other. Only that disk gets it, and
+//    hosts that are only witnesses.
 #pragma once
 
 #include "replica/roles/group.hpp"
