@@ -100,6 +100,31 @@ TEST_F(Reshape, NewControllersAndHostsMoveNothingElse) {
   for (const std::string& name : change.added) EXPECT_EQ(placements_.at(name).seats[0], "k");
 }
 
+TEST_F(Reshape, ARemovedHostHasOneSuccessorAndNoOtherHostChanges) {
+  begin(describe("abcdefghij", 100));
+  const auto before = placements_;
+  EXPECT_THAT(change_to(describe("abdefghij", 100)).need_stop, IsEmpty());
+  for (const auto& [name, old] : before) {
+    const Names now = placements_.at(name).preferred();
+    EXPECT_EQ(now.size(), old.seats.size());
+    for (const std::string& host : now) EXPECT_EQ(std::ranges::count(now, host), 1);
+    for (std::size_t seat = 0; seat < old.seats.size(); ++seat)
+      EXPECT_EQ(placements_.at(name).seats[seat] == old.seats[seat], old.seats[seat] != "c");
+  }
+}
+
+TEST_F(Reshape, PinnedControllersGainNoHost) {
+  begin(describe("abc", 12, "hosts = ['a', 'b', 'c']"));
+  EXPECT_THAT(grow_to(describe("abcd", 12, "hosts = ['a', 'b', 'c']")), IsEmpty());
+  EXPECT_THAT(seats(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(Reshape, AControllerThatGivesUpItsStandbysKeepsItsUsualPrimary) {
+  begin(describe("abc", 1, "hosts = ['c', 'a', 'b']"));
+  change_to(describe("abc", 1, "standbys = 0"));
+  EXPECT_THAT(placements_.at("line-0").preferred(), ElementsAre("c"));
+}
+
 TEST_F(FixedSeats, OnlyTheSeatsOfARemovedHostChange) {
   begin(describe("abcdefghij", 100));
   const auto before = placements_;

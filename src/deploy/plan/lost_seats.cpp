@@ -133,7 +133,13 @@ void mark_changes(const Passage& passage, const Revision& last, Revision& next) 
   next.stopped_by = last.stopped_by;
   next.left_in_epoch = last.left_in_epoch;
   next.moves = last.moves;
-  note_reseated(last.placements, next.placements, next.number, next.reseated_in);
+  // A run that ends stores no state of this revision, so a lone disk would seem to have gone back.
+  std::map<std::string, Placement> judged = last.placements;
+  for (const std::string& name : passage.change.rebuilt) {
+    if (passage.change.changes_seats_live && next.placements.at(name).preferred().size() == 1)
+      judged.erase(name);
+  }
+  note_reseated(judged, next.placements, next.number, next.reseated_in);
   mark_hosts(passage, last, next);
   mark_stops(passage, next);
   if (passage.at_standstill) return mark_restarts(passage, next);

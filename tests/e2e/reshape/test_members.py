@@ -49,6 +49,17 @@ class MembersTest(ReshapeCase):
         self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
         self.assert_steady_never_restarted()
 
+    def test_a_controller_that_gives_up_its_standbys_resumes_with_its_values(self):
+        self.start_apart()
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.run_vplc("stop", self.plant, "steady")
+        self.lines["steady"]["standbys"] = 0
+        self.deploy()
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "steady")
+        self.assertEqual(self.read("steady", "Setpoint"), 7)
+
     def test_a_move_to_a_host_that_is_not_in_service_is_refused(self):
         self.lines["steady"]["hosts"] = ["a", "b", "c"]
         self.describe()
