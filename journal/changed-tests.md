@@ -695,3 +695,19 @@ A model that made none of these changes read them.
 | `NoInputs` uses a stateful firewall | Stricter |
 | `test_a_drill_checks_what_was_sent` pins the mock, and demands fresh inputs at the end | Stricter |
 | `EnipDriver` flushes the outbox, and the freezer stops in `sendmmsg` | As strict. They follow the new way of sending |
+
+## Live membership, by a second reader
+
+Tests that were pinned to level 0.7 are as strict as before for that level. The question here is what still holds the default level.
+
+| Change | Verdict of a model tester |
+|---|---|
+| Seven cases of `reshaping_test` became `FixedSeats`, and `seat_count_test` is pinned | Most are gone with fixed seats. Three said something that holds at any level, and nothing else checked it: a removal moves no other host, pinned controllers stay, and `standbys = 0` keeps the usual primary. They have twins at the default level now |
+| `RelocationTest`, in three modules, and `RelocatedTest` are pinned | **Weaker.** No test of real processes then took a controller to no standby at the default level, and [that was broken](bugs/lone-disk-seems-old-after-a-rebuild.md). It has one now. A run that was given up, and whose host returns, is tried at that level only in the simulator |
+| The simulator's `Reshaper` and `Mover` plan at level 0.7 | **Weaker.** Their random deploys, with removed controllers and failing disks, no longer meet the default planner. `members_test` has random faults, but gives its layouts to the hosts directly |
+| Two cases of `test_deploy_guards` and one of `test_places` are pinned | Gone with their feature. The shrinking plant loses its expected failure, and gains a kill |
+| A host that is not up yet may get a seat | As strict. It kills a host and demands a write, in place of reading the placement |
+| `test_replaced_hosts` starts in place of resuming, and copies the old log to a in place of c | As strict, with the same values demanded |
+| Seat numbers, revision numbers and messages in `test_reshape`, `test_late_etcd` and `test_true_answers` | As strict |
+| Stock devices may have four hosts | As strict. Five are refused |
+| The expected failure of a restart beside a dead host stops the third host later | Rightly narrowed. The old history is now a test that passes |

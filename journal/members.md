@@ -79,7 +79,7 @@ It changes no period, and nothing was tried below 10 ms or at full size.
 - The founding was first sent as a number. The codec refuses numbers that large, so about half of all plants could not read a membership, by the names of their hosts. It is a digest now.
 - The floor was thought to replace `reseated_in`. But with one host of two replaced, the last member's disk alone has the floor. Five existing tests put that disk back, and it resumed unforced. So the revision's mark stays.
 - A closed standby was dismissed before the newcomer had been asked for a copy, since the search for a better seat had long been under way. That left one standby for up to 100 ms in 18 moves of 100. With `on_standby_loss = "stop"`, one cut in 1,000 seeds then tripped the couplers. The search now begins anew when the open seats change.
-- One simulated clean stop in 375 during a move did not end cleanly, for a controller with no couplers. A learner's host had exited, was paired afterwards, and the witnesses that could vote it out had exited too. A real host departs first, which the simulator's stop leaves out. This was not changed, nor tried on real processes.
+- One simulated clean stop in 375 during a move did not end cleanly, for a controller with no couplers. A learner's host had exited, was paired afterwards, and the witnesses that could vote it out had exited too. A real host departs first, which the simulator's stop leaves out. It is [open](bugs/stop-during-a-move-may-not-end.md).
 - A revision has two stored forms, and the first attempt added the founding to only one.
 
 ## What stays

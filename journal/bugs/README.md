@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 72
+## Open: 74
 
 ### Access
 
@@ -105,6 +105,7 @@
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
+- [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
 ## Assumed: 8
@@ -123,7 +124,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 740
+## Closed: 742
 
 ### Access
 
@@ -719,6 +720,7 @@
 - [Two families had been narrowed to pass (KB39)](kb39-narrowed-families.md)
 - [A changed seat and a forgetful disk began a first run (KB4)](kb4-first-run-beside-a-silent-state.md)
 - [A controller that was left out of the plant for one run came back `lost`](left-out-controller-comes-back-lost.md)
+- [A controller that gave up its standbys needed a forced resume](lone-disk-seems-old-after-a-rebuild.md)
 - [One bad disk and a late host started an old run](n1-bad-disk-restarts-old-run.md)
 - [One `vplc resume --lost` started stopped machines, and hid what was lost](n10-resume-lost-starts-stopped.md)
 - [A drill of a power cut passed disks that lost everything](n105-power-cut-excuses-empty-disks.md)
@@ -739,6 +741,7 @@
 - [After the commit, a host of 0.7.0 refuses a resume and blames the others](old-host-refuses-a-resume.md)
 - [An old log passed for the latest if the clock was behind at the copy](old-log-passes-when-clock-is-behind.md)
 - [A host that was removed long ago counted as a missing disk](old-removal-counts-again.md)
+- [A room that had been down restarted from its old values](one-room-restarts-from-old-values.md)
 - [One slow or hung disk of three blocks every write and stop](one-slow-disk-blocks-writes.md)
 - [The question before a resume hid what is reset](page-resume-question.md)
 - [A program's folder took in vplc's own files](program-folder-takes-in-copies.md)
