@@ -31,6 +31,12 @@ watchdog = "20s"
 """
 
 
+def deploy_with_old_rules(case):
+    """With keys of 0.7.0 and no host, a revision gets that release's rules, which allow a ring."""
+    (case.folder / "keys/plant.id").write_text("ab" * 16)
+    case.run_vplc("deploy", case.plant, "--stopped")
+
+
 class RingCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM, TABLES)
@@ -38,9 +44,7 @@ class RingCase(PlantCase):
 
     def start(self, *words, **options):
         if words[0] == "up":
-            # With keys of 0.7.0 and no host, a revision gets the rules of that release.
-            (self.folder / "keys/plant.id").write_text("ab" * 16)
-            self.run_vplc("deploy", self.plant, "--stopped")
+            deploy_with_old_rules(self)
         return super().start(*words, **options)
 
     def let_cell_scan(self, count):

@@ -1,6 +1,7 @@
 """A link with `hold_inputs` has no last value at a start."""
 
 from plant_case import PlantCase
+from ring_case import deploy_with_old_rules
 
 PROGRAM = """PROGRAM Member VAR Open, Blocked : BOOL; Scans, Unblocked : DINT; END_VAR
 Open := TRUE;
@@ -57,6 +58,7 @@ class HeldLinkTest(PlantCase):
 
     def expect_ring_to_start(self, back):
         self.rewrite_plant(self.plant.read_text() + back)
+        deploy_with_old_rules(self)
         self.up()
         for name in ("line", "guard"):
             self.wait_for(lambda name=name: self.read(name, "Scans") > 5, "some scans")
