@@ -2,7 +2,7 @@
 
 An EtherNet/IP exchange cost a host 36 to 62 µs, so the reference plant's 1.9 million a second would have needed 70 cores or more. Each adapter had a socket, each of its packets woke the thread, and each wake-up stepped every driver and polled every socket.
 
-All figures are from four CPUs of a virtual machine with a load average of 60 to 170, whose compilers emptied the caches between two wake-ups. Only ratios within a table mean much. No quiet machine was at hand.
+Most figures are from four CPUs of a virtual machine with a load average of 60 to 170, whose compilers emptied the caches between two wake-ups. Only ratios within a table mean much. One section has a quiet machine's.
 
 ## The roofline
 
@@ -52,6 +52,24 @@ The device threads' µs for an exchange, with 300 simulated adapters at 10 ms on
 The last two changes gain nothing that these runs can show by themselves. At 2 ms, one pair of runs with 45 adapters gave 37.9 and 20.1.
 The aim was 0.3 of the old cost, and the medians give 0.44, which is twice the limit. Of what is left, 44% is `sendmmsg` with the switch, 26% the driver's own code, 8% `recvmmsg` and 10% waking.
 The driver's share is cache misses, spread over some forty functions. A table that held each connection's few hot fields side by side would be the next step.
+
+### On a quiet machine
+
+These are the same drills on a virtual AMD EPYC of 32 cores that ran nothing else, alternately with the drivers of 9ec371a1. Those are 0.7.0's with the proofs of outputs and inputs, since 0.7.0 itself has no simulator. Other tenants held the CPUs for 18 s in the old build's second round, and for 738 s in the new one's.
+
+| µs an exchange | Before | After |
+|---|---|---|
+| 900 adapters at 10 ms, through the switch | 69.1, 60.7, 59.9 | 21.1, 24.3, 18.1 |
+| The same on loopback | 54.7, 71.2, 47.6 | 13.0, 55.3, 11.4 |
+| 315 adapters at 2 ms, through the switch | 51.9, 57.5, 45.3 | 19.0, a collapse, 17.7 |
+| 300 Modbus devices at 10 ms | 72.3, 107.1, 63.6 | 66.0, 122.8, 56.0 |
+
+So the undisturbed rounds give 0.30 to 0.31 at 10 ms through the switch, 0.24 on loopback, 0.37 to 0.39 at 2 ms, and 0.88 to 0.91 for Modbus.
+With none of the five changes an exchange took 48, 55 and 45. Each alone gave: no waking for inputs 24, 28, 25; only due controllers 38, 39, 37; no visits 42, 43, 44; no ring 46, 46, 45; `sendmmsg` 44, 48, 45.
+
+Four deaths among the 900 adapters gave gaps of **2.16, 2.21 and 2.22**, with no trip and no wrong value, so two periods are missed.
+**3,000 adapters of the reference mix on ten hosts did not start, in any of three tries:** most hosts did not answer. That is not traced.
+
 ## Modbus
 
 Three requests cost 75 µs before and 74 after in one pair of runs, and 83 and 72 in another. The kernel's TCP sends take 48% of that, receiving 5% and waking 14%, so the limit is about two thirds of the old cost.
