@@ -29,13 +29,14 @@ struct Server::Term {
 
 Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
                bool demo, std::vector<std::function<std::string()>> alarms,
-               history::History* history, Departure* departure)
+               history::History* history, Departure* departure, deploy::Healer* healer)
     : host_name_(plant.hosts[host].name),
       demo_(demo),
       lasting_{.alarms = std::move(alarms),
                .history = history,
                .writes = &writes_,
-               .departure = departure} {
+               .departure = departure,
+               .healer = healer} {
   if (host::Host* const real = backend->host()) {
     deploy::Installer* const installer = backend->installer();
     lasting_.listings = &listings_;

@@ -16,7 +16,8 @@ class Server {
  public:
   Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
          bool demo = false, std::vector<std::function<std::string()>> alarms = {},
-         history::History* history = nullptr, Departure* departure = nullptr);
+         history::History* history = nullptr, Departure* departure = nullptr,
+         deploy::Healer* healer = nullptr);
 
  private:
   struct Term;

@@ -10,6 +10,7 @@
 #include "api/expiry.hpp"
 #include "api/exposed.hpp"
 #include "api/failed_disks.hpp"
+#include "api/healing.hpp"
 #include "api/online_change.hpp"
 #include "api/program/routes.hpp"
 #include "api/response.hpp"
@@ -25,6 +26,7 @@
 #include "client/client.hpp"
 #include "client/json.hpp"
 #include "deploy/agent/installer.hpp"
+#include "deploy/heal/healer.hpp"
 #include "deploy/rollout/drain.hpp"
 #include "deploy/rollout/hold.hpp"
 #include "history/calls.hpp"
@@ -207,6 +209,8 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
                                    *lasting_.history, audit_, callers, grant.holder}))
         return std::move(*response);
     }
+    if (auto response = answer_healing_call(request, grant, backend_, lasting_.healer))
+      return std::move(*response);
     if (request.path == "/v1/exposed") return list_exposed(request, grant, backend_, plant_);
     if (request.path != "/v1/token") return answer_own_route(request);
     return {.body = fmt::format(R"({{"operate":{}}})", grant.has(client::Role::operate))};
@@ -456,6 +460,7 @@ client::Reply Service::drain(const client::Call& call) {
     // A failing disk is a good reason to drain a host, so it must not stand in the way.
     const std::optional<std::string> trouble =
         drains_->enter(id, origin.stop_mark, draining, backend_);
+    if (lasting_.healer != nullptr) lasting_.healer->tell_of_drain();
     if (!trouble) {
       reply.result = client::Result::refused;
       reply.overtaken = true;
@@ -480,6 +485,7 @@ client::Reply Service::shut_down(const client::Call& call) {
 client::HostReport Service::report() const {
   client::HostReport report = backend_.report();
   report.claims_turn = lasting_.departure != nullptr && lasting_.departure->claims_turn;
+  if (lasting_.healer != nullptr) lasting_.healer->add_stand_ins(report);
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
   for (const std::string& alarm : {tokens_.alarm(), own_tokens_.alarm()}) {
     if (!alarm.empty()) report.alarms.push_back(alarm);

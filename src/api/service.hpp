@@ -16,6 +16,10 @@
 #include "client/caller.hpp"
 #include "client/limits.hpp"
 
+namespace vplc::deploy {
+class Healer;
+}
+
 namespace vplc::api {
 
 class Departure;
@@ -41,6 +45,7 @@ struct Lasting {
   /// Null if there is no real host.
   Listings* listings = nullptr;
   Departure* departure = nullptr;
+  deploy::Healer* healer = nullptr;
 };
 
 /// Thread-safe.

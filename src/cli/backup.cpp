@@ -170,7 +170,7 @@ int back_up_all() {
                         error.what())};
   }
   fs::create_directories(draft / kValuesFolder);
-  const Session session(std::move(copy.plant), plant::Access::read_only);
+  const Session session(deploy::as_healed(std::move(copy.plant)), plant::Access::read_only);
   const std::vector<std::uint32_t> all = session.plant.all_controllers();
   const std::size_t saved = for_each_controller(session, all, [&](std::uint32_t controller) {
     const std::string& name = session.plant.controllers[controller].name;

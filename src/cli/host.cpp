@@ -14,6 +14,7 @@
 #include "deploy/agent/installer.hpp"
 #include "deploy/archive/etcd_alarm.hpp"
 #include "deploy/archive/signs.hpp"
+#include "deploy/heal/healer.hpp"
 #include "history/captures.hpp"
 #include "history/recorder.hpp"
 #include "host/devices/troubles.hpp"
@@ -129,9 +130,9 @@ void keep_log(host::EventLog& log, history::Recorder& recorder, std::span<Server
       read_keys_at = os::now() + kReadKeysEvery;
       if (host.follow_keys()) log.write("keys", "id=" + plant::key_id(host.keys().own.hosts));
     }
-    if (logged == installer.number()) continue;
-    logged = installer.number();
-    log.write("revision", "number=" + std::to_string(logged));
+    if (const std::uint64_t number = installer.number(); std::exchange(logged, number) != number)
+      log.write("revision", "number=" + std::to_string(logged));
+    if (logged_plant == installer.plant()) continue;
     logged_plant = installer.plant();
     log.follow(*logged_plant);
     pause = time_between_looks(*logged_plant);
@@ -198,19 +199,25 @@ int run() {
   const deploy::EtcdAlarm etcd(plant);
   api::Departure departure;
   StopGate gate(stop, turn_wait, installer, host_name, departure);
+  deploy::Healer healer(
+      installer, host_name, [&](const std::string& controller, const std::string& message) {
+        history.record({{.kind = "healed", .controller = controller, .message = message}});
+      });
   std::array alarms{ServerAlarm{"modbus", [&] { return modbus.alarm(); }},
                     ServerAlarm{"mqtt", [&] { return publisher.alarm(); }},
                     ServerAlarm{"etcd", [&] { return etcd.text(); }},
                     ServerAlarm{"devices", host::DeviceTroubles::alarm},
                     ServerAlarm{"awaits_turn", [&] { return gate.alarm(); }},
+                    ServerAlarm{"healing", [&] { return healer.alarm(); }},
                     ServerAlarm{"program_refused", [&] { return describe_refusals(installer); }}};
-  const api::Server server(
-      plant, index, api::backend_of(plant, host, &installer), demo,
-      {alarms[0].cause, alarms[1].cause, alarms[2].cause, alarms[3].cause, alarms[4].cause},
-      &history, &departure);
+  const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
+                           {alarms[0].cause, alarms[1].cause, alarms[2].cause, alarms[3].cause,
+                            alarms[4].cause, alarms[5].cause},
+                           &history, &departure, &healer);
   // The server waits for its requests as it ends, also if an error ends this host.
   const std::unique_ptr<api::Departure, void (*)(api::Departure*)> last_answer(
       &departure, [](api::Departure* left) { left->conclude({.message = "it has failed"}); });
+  const std::jthread healing = healer.start();
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 

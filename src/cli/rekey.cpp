@@ -257,7 +257,7 @@ plant::HostKeys go_through(const std::filesystem::path& folder, plant::HostKeys 
     fmt::print("Step {}\n", kDoing[static_cast<std::size_t>(keys.step)]);
     std::fflush(stdout);
     // A step may take long enough for a deploy to add controllers.
-    const plant::Plant plant = plant_of_hosts();
+    const plant::Plant plant = deploy::as_healed(plant_of_hosts());
     const bool is_last = keys.step == KeyStep::settled;
     if (is_last) plant::write_secret(unfinished_mark(folder), plant::key_id(keys.own.hosts));
     plant::write_host_keys(folder, keys);
@@ -270,7 +270,7 @@ plant::HostKeys go_through(const std::filesystem::path& folder, plant::HostKeys 
 }
 
 int run() {
-  const plant::Plant first = plant_of_hosts();
+  const plant::Plant first = deploy::as_healed(plant_of_hosts());
   const std::filesystem::path& folder = first.keys_folder;
   plant::HostKeys keys = plant::read_host_keys(folder);
   const bool resumed = is_under_way(folder, keys);

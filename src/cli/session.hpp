@@ -5,6 +5,7 @@
 #include "client/client.hpp"
 #include "deploy/agent/own_description.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/heal/inquiry.hpp"
 #include "plant/description/hasty_lookups.hpp"
 
 namespace vplc::cli {
@@ -15,7 +16,7 @@ inline const Instant kLaunched = Instant::clock::now();
 
 /// The plant as the hosts run it.
 inline plant::Plant running_plant(const std::string& plant_file, const plant::Wanted& wanted) {
-  return deploy::in_effect(deploy::read_own(plant_file, wanted).plant, wanted);
+  return deploy::as_healed(deploy::in_effect(deploy::read_own(plant_file, wanted).plant, wanted));
 }
 
 struct Session {

@@ -47,6 +47,19 @@ void print_hosts(const plant::Plant& plant, const client::PlantStatus& status) {
   print_table(rows);
 }
 
+void note_stand_ins(const client::StandIns& stand_ins, std::vector<std::string>& notes) {
+  std::vector<std::string_view> unreplaced;
+  for (const auto& [home, host] : stand_ins) {
+    if (host.empty()) {
+      unreplaced.push_back(home);
+    } else {
+      notes.push_back(fmt::format("{} stands in for {}", host, home));
+    }
+  }
+  if (!unreplaced.empty())
+    notes.push_back(fmt::format("no host stands in for {}", fmt::join(unreplaced, ", ")));
+}
+
 void print_controllers(const plant::Plant& plant, const client::PlantStatus& status) {
   const auto host_name = [&](std::optional<std::uint32_t> host) {
     return host ? plant.hosts[*host].name : "-";
@@ -93,6 +106,7 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
                       "otherwise it is lost",
                       host_names(now.awaited, " or ")));
     }
+    note_stand_ins(now.stand_ins, notes);
     if (now.lacks_second_standby()) notes.emplace_back("one standby of two");
     if (now.lacks_witness) notes.emplace_back("with no third host, it stops if its primary fails");
     if (now.stops_with_rack) notes.push_back("it stops if rack " + *now.stops_with_rack + " fails");

@@ -14,7 +14,7 @@ using Timeout = std::function<Duration()>;
 constexpr int kMostTries = 3;
 
 Survey look(plant::Plant plant, plant::Access access, const Timeout& timeout) {
-  Survey survey{.session = std::make_unique<Session>(std::move(plant), access)};
+  Survey survey{.session = std::make_unique<Session>(deploy::as_healed(std::move(plant)), access)};
   survey.status = survey.session->client.status(timeout());
   return survey;
 }
@@ -141,7 +141,7 @@ plant::Plant whole_plant(const std::string& plant_file) {
                             plant::Access::read_only, timeout);
   if (foremost(first.status) <= known.number) return first.session->plant;
   if (const auto theirs = revision_of_hosts(first, [] { return client::kCallTimeout; }))
-    return deploy::plant_of(*theirs, local, plant::every_controller);
+    return deploy::as_healed(deploy::plant_of(*theirs, local, plant::every_controller));
   throw std::runtime_error(fmt::format(
       "the hosts run revision {}, which this machine cannot get. Repeat this on a host's machine",
       foremost(first.status)));

@@ -123,6 +123,7 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_unless_empty(json, "silent_links", seat.silent_links);
+  put_unless_empty(json, "stand_ins", seat.stand_ins);
   put_halts(json, seat.status.halts);
   if (seat.status.lacks_inputs) json["lacks_inputs"] = true;
   if (seat.status.owes_removed) json["owes_removed"] = true;
@@ -168,6 +169,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "silent_links", seat.silent_links);
+  take_if_present(json, "stand_ins", seat.stand_ins);
   take_halts(json, seat.status.halts);
   take_if_present(json, "lacks_inputs", seat.status.lacks_inputs);
   take_if_present(json, "owes_removed", seat.status.owes_removed);
@@ -376,6 +378,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   put_unless_empty(json, "fault", status.fault);
   put_unless_empty(json, "silent_couplers", status.silent_couplers);
   put_unless_empty(json, "silent_links", status.silent_links);
+  put_unless_empty(json, "stand_ins", status.stand_ins);
   put_halts(json, status.halts);
   if (status.lacks_inputs) json["lacks_inputs"] = true;
   if (status.lacks_witness) json["lacks_witness"] = true;

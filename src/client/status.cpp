@@ -73,6 +73,7 @@ ControllerStatus believe_primary(const plant::Controller& controller, const Witn
                           .locked_couplers = primary.seat->locked_couplers};
   status.silent_links = primary.seat->silent_links;
   status.maybe_locked_couplers = primary.seat->maybe_locked_couplers;
+  status.stand_ins = primary.seat->stand_ins;
   status.stands_still = primary.seat->stands_still;
   if (!is_running(seat.state)) status.halts = seat.halts;
   status.cut_off_seats = seat.cut_off;
@@ -299,9 +300,10 @@ void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
   }
   for (const auto& [host, count] : closed) {
     if (std::optional<HostReport>& report = status.hosts[host]) {
-      report->alarms.push_back(fmt::format(
-          "a deploy has closed {} of its seats. If it was interrupted, run that command again",
-          count));
+      report->alarms.push_back(
+          fmt::format("a deploy or healing has closed {} of its seats. If a deploy was "
+                      "interrupted, run it again",
+                      count));
     }
   }
 }

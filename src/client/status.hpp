@@ -37,6 +37,9 @@ struct VacantSeat {
   bool has_copy = false;
 };
 
+/// By the name of a host that healing has taken a seat from, the one that has it now. Empty: none.
+using StandIns = std::map<std::string, std::string>;
+
 struct SeatReport {
   replica::SeatStatus status;
   /// "file:line:column: cause", from the primary of a faulted controller.
@@ -52,6 +55,7 @@ struct SeatReport {
   std::vector<std::string> maybe_locked_couplers;
   /// Its lane is more than kStatusTimeout behind, so all this may no longer be so.
   bool stands_still = false;
+  StandIns stand_ins;
 };
 
 /// One of a host's alarms.
@@ -193,6 +197,7 @@ struct ControllerStatus {
   /// As in its primary's replica::SeatStatus. 0 with no primary, or one of release 0.7.0.
   std::uint8_t counted_seats = 0;
   bool seats_changing = false;
+  StandIns stand_ins;
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {
     return standbys.empty() ? std::nullopt : std::optional(standbys.front());

@@ -26,6 +26,7 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"restarted", "warning"},
     {"takeover", "warning", "taken over", true},
     {"handover", "info", "handed over", true},
+    {"healed", "info", "got other seats", true},
     {"degraded", "warning"},
     {"protected", "info"},
     {"stops_with_rack", "warning", "would stop with one rack"},

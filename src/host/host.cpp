@@ -430,9 +430,15 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     return found != arriving.end() && found->second.terms == place.terms &&
            extends(*found->second.io, *place.io);
   };
+  // A host that was cut off may come back with a copy that nobody speaks to any more.
+  std::set<std::uint32_t> evicted;
+  for (const auto& [id, seated] : parts.seated) {
+    if (plant.level >= Level::k0_8 && plant.has_controller(id) && !arriving.contains(id))
+      evicted.insert(id);
+  }
   const Instant give_up = os::now() + kPatienceWithCopy;
   for (const auto& [id, seated] : parts.seated) {
-    while (!stays(id, seated.place) && seat(id).in_service) {
+    while (!stays(id, seated.place) && is_needed(seat(id), evicted.contains(id))) {
       if (os::now() > give_up) throw InService(id);
       os::sleep_until(os::now() + kPatienceWithCopy / 50);
     }
@@ -443,6 +449,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     Reseating& change = changes[seated.place.lane];
     if (!stays(id, seated.place)) {
       change.removed.push_back(id);
+      if (evicted.contains(id)) change.evicted.insert(id);
       continue;
     }
     seated.place.io = found->second.io;

@@ -14,7 +14,8 @@ void LaneThread::apply(Reseating& change) {
   // Only here can no start come between the look and the removal.
   std::erase_if(change.removed, [&](std::uint32_t controller) {
     const auto slot = std::ranges::find(setup_.slots, controller, &store::Slot::controller);
-    return lane_->status(slot - setup_.slots.begin()).in_service;
+    return is_needed(lane_->status(slot - setup_.slots.begin()),
+                     change.evicted.contains(controller));
   });
   for (const std::uint32_t controller : change.removed) {
     lane_->remove(controller);

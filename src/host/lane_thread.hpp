@@ -47,10 +47,17 @@ struct LaneReport {
   std::optional<replica::Work> work;
 };
 
+/// Whether the seat must not be dropped. For `is_evicted`, see Reseating.
+inline bool is_needed(const replica::SeatStatus& seat, bool is_evicted) {
+  return seat.in_service && (!is_evicted || seat.role == replica::Role::primary);
+}
+
 /// A change to a running lane's seats, made in this order.
 struct Reseating {
   /// A seat that is in service stays.
   std::vector<std::uint32_t> removed;
+  /// Those of them whose controllers go on without this host. Only a primary's stays.
+  std::set<std::uint32_t> evicted;
   std::vector<std::pair<std::uint32_t, std::vector<replica::SeatPlace>>> moved;
   std::vector<std::pair<std::uint32_t, replica::Senders>> senders;
   std::vector<std::pair<std::uint32_t, Past>> pasts;

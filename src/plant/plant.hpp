@@ -132,6 +132,8 @@ struct Controller {
   std::uint8_t uncounted_seats = 0;
   /// Past::founding. 0 until a seat has changed live.
   std::uint64_t founding = 0;
+  /// See deploy::Placement::seated_in.
+  std::uint64_t seated_in = 0;
   Links links;
   /// By the links that are needed to start. It is no part of the program.
   Ring ring;
@@ -230,6 +232,8 @@ struct Plant {
   Level rules = kNewestLevel;
   /// The plant's, as of the revision. It is never below `rules`.
   Level level = kNewestLevel;
+  /// How long a host is gone before others take its seats.
+  Duration heal_after = std::chrono::minutes(10);
 
   [[nodiscard]] Past past_of(const Controller& controller) const;
   /// For Past::founding, of seats with these hosts. An empty name stands for none.

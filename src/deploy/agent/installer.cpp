@@ -161,7 +161,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
   if (has_described_data_) unheeded_data_ = unheeded_data_folder(revision, local_, host_name_);
   // One that refuses the archive's revision goes by its own, and has an alarm.
   if (revision.seats_unchecked && !accept_loss_ && (is_down || !began_without_archive_))
-    require_seats_kept(data_folder_, revision, *plant_);
+    require_seats_kept(data_folder_, revision, plant_of(revision, local_, plant::seated_on({})));
   require_values_kept(revision, *plant_);
   note_seats(data_folder_, revision);
   if (borrowed_ || !revision.description.empty()) untaken_seats_ = leave_seats(revision, plant_);
@@ -321,7 +321,9 @@ void Installer::require_values_kept(const Revision& revision, const plant::Plant
   if (!last || *last == (from_file ? own_description_ : revision.description)) return;
   std::optional<std::string> loss;
   try {
-    loss = stranded_values(read_beside(local_, *last, plant::seated_on({})), next);
+    plant::Plant ran = read_beside(local_, *last, plant::seated_on({}));
+    amend(notices_.amendments(), ran);
+    loss = stranded_values(ran, next);
   } catch (const InputError&) {
     // The copy is damaged, and tells nothing.
   }
@@ -479,13 +481,24 @@ void Installer::find_names() {
 }
 
 std::shared_ptr<const plant::Plant> Installer::plant_for(const Revision& revision) const {
-  plant::Plant plant = plant_of(revision, local_, plant::seated_on(host_name_));
+  const std::vector<Amendment> amendments = notices_.amendments();
+  const plant::Wanted wanted = [seated = plant::seated_on(host_name_),
+                                gained = naming(amendments, host_name_)](
+                                   const plant::Plant& read, const plant::Controller& each) {
+    return seated(read, each) || gained.contains(each.name);
+  };
+  plant::Plant plant =
+      revision.description.empty() && !amendments.empty()
+          ? read_beside(local_, own_description().value_or(own_description_), wanted, local_.rules)
+          : plant_of(revision, local_, wanted);
+  notices_.discard_void(plant);
+  amend(amendments, plant);
   const auto host = std::ranges::find(plant.hosts, host_name_, &plant::Host::name);
   if (host == plant.hosts.end()) return nullptr;
   host->data_folder = data_folder_;
   plant::borrow_stop_values(plant, local_);
   plant::require_stop_values(plant);
-  plant.code_source = [this](const std::string& id) { return receiver_.find(id); };
+  plant.code_source = [this](const std::string& id) { return find_code(id); };
   for (const std::uint32_t index : seated_in(plant)) {
     apply(revision, folder_, {&plant.controllers[index], 1});
   }
@@ -502,7 +515,7 @@ std::vector<std::uint32_t> Installer::seated_in(const plant::Plant& plant) const
 }
 
 Share Installer::share() const {
-  Share share{.host = host_name_};
+  Share share{.controllers = naming(notices_.amendments(), host_name_), .host = host_name_};
   const std::shared_ptr<const plant::Plant> now = plant();
   if (!now) return share;
   if (untaken_seats_.empty()) share.layout = layout_;
@@ -744,7 +757,7 @@ void Installer::record(const Submission& submission) {
 
 void Installer::keep_code() {
   const std::scoped_lock work(work_mutex_);
-  for (const std::string& id : code_in_use()) std::ignore = receiver_.find(id);
+  for (const std::string& id : code_in_use()) std::ignore = find_code(id);
 }
 
 std::set<std::string> Installer::code_in_use() const {

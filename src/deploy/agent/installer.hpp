@@ -13,6 +13,7 @@
 #include "deploy/agent/share.hpp"
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/signs.hpp"
+#include "deploy/heal/noticeboard.hpp"
 #include "deploy/rollout/shipping.hpp"
 #include "host/host.hpp"
 
@@ -56,7 +57,7 @@ class Installer {
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant() const;
   /// The same with every controller. That of a large plant takes memory for a while.
   [[nodiscard]] std::shared_ptr<const plant::Plant> whole_plant() const {
-    return whole_.of(plant());
+    return whole_.of(plant(), [this](plant::Plant& whole) { amend(notices_.amendments(), whole); });
   }
   /// Whether it is what one of those two gives.
   [[nodiscard]] bool is_in_effect(const plant::Plant& some) const {
@@ -92,7 +93,15 @@ class Installer {
   std::optional<Target> target(std::uint64_t number, const std::string& controller);
   [[nodiscard]] Holdings holdings() const;
 
+  /// Gives the host the seats that the amendments on its noticeboard leave it. It needs no archive,
+  /// and gets what it lacks of a program from the controller's other hosts. Throws if it cannot.
+  void take_up_amendments();
+
   // The rest never wait for the archive.
+
+  [[nodiscard]] Noticeboard& notices() { return notices_; }
+  /// The signed machine code with that id, if its own disk has that.
+  [[nodiscard]] std::string parcel(const std::string& id) const;
 
   /// The later revision that the plant runs and this host lacks, or 0. While there is one, the host
   /// follows, but changes and starts no program, and `plant` may be out of date.
@@ -199,6 +208,12 @@ class Installer {
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant_for(const Revision& revision) const;
   [[nodiscard]] std::vector<std::uint32_t> seated_in(const plant::Plant& plant) const;
   void reshape(const Revision& revision);
+  /// Takes other seats under the revision that it has.
+  void reseat();
+  /// Before the first deploy: gives the controllers that it gains the programs that they run.
+  void borrow_gained_programs(const Revision& revision, plant::Plant& next);
+  /// As st::CodeSource.
+  [[nodiscard]] std::optional<std::string> find_code(const std::string& id) const;
   /// Whether a controller that has a stand-in must keep that under this revision.
   [[nodiscard]] bool stays_refused(const Revision& revision, std::uint32_t index) const;
   /// Compiles only what differs from `targets_`.
@@ -230,6 +245,7 @@ class Installer {
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Archive> kept_;
   LeftRevisions left_{data_folder_};
+  mutable Noticeboard notices_{data_folder_};
   CodeReceiver receiver_{local_, *archive_, *kept_};
   /// Changed under both mutexes.
   Revision unrecorded_;
@@ -245,6 +261,8 @@ class Installer {
   MapPoll map_poll_;
   /// Only for `find_names`.
   std::size_t next_name_ = 0;
+  /// Only for `take_up_amendments`: the Noticeboard::stamp that it has got to.
+  std::uint64_t amended_to_ = notices_.stamp();
   std::atomic<Instant> attended_until_ = Instant::min();
 
   /// Held while it fetches and compiles.

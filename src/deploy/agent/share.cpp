@@ -37,9 +37,11 @@ plant::Plant unpacked(const plant::Plant& share) {
 }
 
 /// Memory can be given back only by the thread that took it, so that one outlives the plant.
-void lend_unpacked(const plant::Plant& share, std::promise<PlantPointer> result) {
+void lend_unpacked(const plant::Plant& share, const std::function<void(plant::Plant&)>& finish,
+                   std::promise<PlantPointer> result) {
   try {
-    const plant::Plant whole = unpacked(share);
+    plant::Plant whole = unpacked(share);
+    if (finish) finish(whole);
     const auto unused = std::make_shared<std::promise<void>>();
     result.set_value({&whole, [unused](const plant::Plant*) { unused->set_value(); }});
     unused->get_future().wait();
@@ -82,13 +84,14 @@ PlantPointer share_of(PlantPointer whole, const std::string& host,
   return share;
 }
 
-PlantPointer WholePlant::of(const PlantPointer& share) {
+PlantPointer WholePlant::of(const PlantPointer& share,
+                            const std::function<void(plant::Plant&)>& finish) {
   if (share->ids_left_out.empty()) return share;
   const std::scoped_lock lock(mutex_);
   if (share != share_) {
     std::promise<PlantPointer> promise;
     std::future<PlantPointer> result = promise.get_future();
-    std::thread(lend_unpacked, std::cref(*share), std::move(promise)).detach();
+    std::thread(lend_unpacked, std::cref(*share), finish, std::move(promise)).detach();
     whole_ = result.get();
     share_ = share;
   }

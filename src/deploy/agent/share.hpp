@@ -18,8 +18,9 @@ std::shared_ptr<const plant::Plant> share_of(std::shared_ptr<const plant::Plant>
 /// Unpacks a share, and keeps the result for as long as it is asked for. Thread-safe.
 class WholePlant {
  public:
-  /// Those that were left out come back in their places, as outlines.
-  std::shared_ptr<const plant::Plant> of(const std::shared_ptr<const plant::Plant>& share);
+  /// Those that were left out come back in their places, as outlines, and then `finish` runs.
+  std::shared_ptr<const plant::Plant> of(const std::shared_ptr<const plant::Plant>& share,
+                                         const std::function<void(plant::Plant&)>& finish = {});
   /// Whether it still keeps that plant for that share.
   [[nodiscard]] bool keeps(const plant::Plant& whole, const plant::Plant& share) const;
   /// Call now and then.

@@ -148,6 +148,11 @@ class Planner {
   Placement reseated(const plant::Controller& controller, const Placement& old,
                      const Placement& fresh) {
     const Names had = old.preferred();
+    const auto stays = [&](const std::string& host) { return hosts_.contains(host); };
+    const std::size_t open = had.size() - std::popcount(old.closed);
+    if (resizing_.healed.contains(controller.name) && fresh.pinned.empty() && old.pinned.empty() &&
+        open >= 3 && open <= fresh.seats.size() && std::ranges::all_of(had, stays))
+      return timed(controller, old, fresh);
     Names hosts = fresh.pinned.empty() ? had : fresh.pinned;
     for (std::string& host : hosts) {
       if (!hosts_.contains(host)) host.clear();
@@ -155,11 +160,13 @@ class Planner {
     // A successor takes the rank of the host that it follows.
     hosts.resize(std::max(hosts.size(), fresh.seats.size()));
     for (std::string& host : hosts) {
-      if (host.empty() && hosts.size() - std::ranges::count(hosts, "") < fresh.seats.size())
-        host = successor(hosts, {});
+      const std::size_t held = hosts.size() - std::ranges::count(hosts, "");
+      if (!host.empty() || held >= fresh.seats.size()) continue;
+      host = successor(hosts, {});
+      if (old.founding != 0 && held >= 3 && resizing_.down.contains(host)) host.clear();
     }
     std::erase(hosts, "");
-    hosts.resize(fresh.seats.size());
+    hosts.resize(std::min(hosts.size(), fresh.seats.size()));
     Placement ranked{hosts};
     if (fresh.pinned.empty()) part_racks(ranked, 1);
     if (fresh.pinned.empty() && controller.standbys > 1 && hosts != had) part_racks(ranked, 2);
@@ -354,7 +361,8 @@ class Planner {
       const auto in_its_rack = std::ranges::count_if(seats, [&](const std::string& other) {
         return !other.empty() && hosts_.at(other)->rack == hosts_.at(name)->rack;
       });
-      return std::tuple(!has(plan_.added_hosts, name), in_its_rack, seats_held_[name]);
+      return std::tuple(plan_.changes_seats_live && resizing_.down.contains(name),
+                        !has(plan_.added_hosts, name), in_its_rack, seats_held_[name]);
     };
     std::string best;
     for (const auto& [name, host] : hosts_) {

@@ -55,6 +55,10 @@ struct Resizing {
   std::set<std::string> stopped;
   /// Otherwise only where it would cease to outlive a host's death, or the run ends in any case.
   bool always = false;
+  /// These hosts get seats last, and none that healing can give them when they return.
+  std::set<std::string> down;
+  /// These controllers have an amendment. Their seats are left to healing, where they can be.
+  std::set<std::string> healed;
 };
 
 struct Cabinets {

@@ -38,14 +38,17 @@ Shapes::Shapes(const plant::Plant& plant)
   }
 }
 
-std::optional<std::string> Shapes::change_from(std::uint32_t host, const Holdings& holdings) const {
+std::optional<std::string> Shapes::change_from(std::uint32_t host, const Holdings& holdings,
+                                               const std::set<std::string>& healed) const {
   const std::string& host_name = plant_.hosts[host].name;
   auto unmatched = holdings.shapes;
   for (const std::uint32_t index : seated_[host]) {
     const std::string& name = plant_.controllers[index].name;
     auto running = unmatched.extract(name);
+    if (!running && healed.contains(name)) continue;
     if (!running) return fmt::format("adds {} to {}", name, host_name);
     for (const auto& [aspect, digest] : shapes_[index]) {
+      if (aspect == "hosts" && healed.contains(name)) continue;
       const auto theirs = running.mapped().find(aspect);
       if (theirs != running.mapped().end() &&
           (theirs->second == digest || theirs->second.empty() || digest.empty()))
@@ -53,6 +56,7 @@ std::optional<std::string> Shapes::change_from(std::uint32_t host, const Holding
       return fmt::format("changes the {} of {} on {}", aspect, name, host_name);
     }
   }
+  std::erase_if(unmatched, [&](const auto& each) { return healed.contains(each.first); });
   if (unmatched.empty()) return std::nullopt;
   return fmt::format("removes {} from {}", unmatched.begin()->first, host_name);
 }

@@ -17,9 +17,10 @@ class Shapes {
   /// `plant` must outlive it.
   explicit Shapes(const plant::Plant& plant);
 
-  /// Says how the plant differs from what the host runs, if it does.
-  [[nodiscard]] std::optional<std::string> change_from(std::uint32_t host,
-                                                       const Holdings& holdings) const;
+  /// Says how the plant differs from what the host runs, if it does. Healing may be moving the
+  /// seats of the `healed` controllers, so those do not count.
+  [[nodiscard]] std::optional<std::string> change_from(std::uint32_t host, const Holdings& holdings,
+                                                       const std::set<std::string>& healed) const;
 
  private:
   const plant::Plant& plant_;

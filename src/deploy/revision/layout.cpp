@@ -36,6 +36,7 @@ void put_by(const Placement& placement, const IndexOfHost& index_of_host,
   controller.closed_seats = placement.closed;
   controller.uncounted_seats = placement.uncounted;
   controller.founding = placement.founding;
+  controller.seated_in = placement.seated_in;
   for (std::size_t rank = 0; rank < placement.seats.size(); ++rank) {
     const std::size_t seat = placement.order.empty() ? rank : placement.order[rank];
     if (placement.seats[seat].empty()) {

@@ -55,7 +55,8 @@ std::string flat_of(const auto& part) {
 
 /// These follow the rest, and are empty until a seat has changed live. Release 0.7.0 lacks them.
 std::string live_seats_of(const Placement& placement) {
-  return placement.founding != 0 ? flat_of(placement.founding) + flat_of(placement.uncounted) : "";
+  if (placement.founding == 0) return "";
+  return flat_of(placement.founding) + flat_of(placement.uncounted) + flat_of(placement.seated_in);
 }
 
 std::string live_seats_of(const Revision& revision) {
@@ -67,7 +68,8 @@ std::string live_seats_of(const Revision& revision) {
 }
 
 void take_live_seats(std::string_view flat, Placement& placement) {
-  if (!flat.empty()) FlatReader<Bulk>{flat}(placement.founding, placement.uncounted);
+  if (!flat.empty())
+    FlatReader<Bulk>{flat}(placement.founding, placement.uncounted, placement.seated_in);
 }
 
 }  // namespace

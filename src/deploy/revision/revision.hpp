@@ -45,6 +45,9 @@ struct Placement {
   /// See plant::Controller::uncounted_seats and founding.
   std::uint8_t uncounted = 0;
   std::uint64_t founding = 0;
+  /// The last revision in which a deploy gave it other seats than the running hosts did. What they
+  /// had made of an earlier one is void. See heal/amendment.hpp.
+  std::uint64_t seated_in = 0;
 
   /// The hosts, best first.
   [[nodiscard]] std::vector<std::string> preferred() const;

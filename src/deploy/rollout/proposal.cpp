@@ -10,6 +10,7 @@
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/heal/inquiry.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_settings.hpp"
@@ -172,6 +173,8 @@ Resizing resizing(const Options& options, const plant::Plant& before, Rollout& r
   for (const plant::Controller& controller : before.controllers) {
     if (options.stopped) allowed.stopped.insert(controller.name);
   }
+  if (const std::vector<std::string> absent = rollout.absent(); absent.size() < before.hosts.size())
+    allowed.down = {absent.begin(), absent.end()};
   return allowed;
 }
 
@@ -239,8 +242,11 @@ void Proposal::find_what_runs() {
     before = with_places(std::move(before), former_maps);
     for (const plant::Controller& each : before.controllers) former_maps.erase(each.name);
   }
+  amendments = amend(ask_for_amendments(before, Asking::all_hosts), before);
   rollout = std::make_unique<Rollout>(before);
   running = rollout->running(base, stopped_by);
+  for (const auto& [name, amendment] : amendments)
+    amendment.lay_over(running.placements.at(name), before);
   // The archive may have been put back, or an earlier release may have written to it.
   running.level = newest.level =
       std::max(newest.level, level_of_hosts(rollout->status()).value_or(newest.level));
@@ -257,8 +263,9 @@ void Proposal::plan_change() {
   for (const auto& [name, io] : wanted.maps()) {
     if (!before.has_controller(plant::controller_id(name))) cabinets.former_maps.emplace(name, io);
   }
-  change =
-      reshape(before, running.placements, after, resizing(options, before, *rollout), cabinets);
+  Resizing allowed = resizing(options, before, *rollout);
+  for (const auto& [name, amendment] : amendments) allowed.healed.insert(name);
+  change = reshape(before, running.placements, after, allowed, cabinets);
   rebalancing = plan_rebalancing(change, before, after, rollout->settled_status(), takers(options));
   change.text += describe(rebalancing.moves);
   for (const auto& [name, io] : places) {

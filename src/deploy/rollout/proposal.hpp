@@ -5,6 +5,7 @@
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/saved_places.hpp"
 #include "deploy/folder/snapshot.hpp"
+#include "deploy/heal/amendment.hpp"
 #include "deploy/plan/preview.hpp"
 #include "deploy/plan/rebalance.hpp"
 #include "deploy/rollout/options.hpp"
@@ -34,6 +35,8 @@ struct Proposal {
   Revision newest;
   Maps places;
 
+  /// By controller, those that `before` and `running` include.
+  std::map<std::string, Amendment> amendments;
   plant::Plant before;
   /// For `before`, which it refers to.
   std::unique_ptr<Rollout> rollout;

@@ -10,6 +10,7 @@
 #include "deploy/agent/installer.hpp"
 #include "deploy/archive/shared_folder.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/heal/inquiry.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/plan/shapes.hpp"
 #include "deploy/plan/silent_hosts.hpp"
@@ -139,9 +140,15 @@ const client::PlantStatus& Rollout::settled_status() {
 void Rollout::require_agreement(const Revision& newest) const {
   if (holdings_.empty()) return;
   const Shapes shapes(plant_);
+  std::optional<std::set<std::string>> healed;
   for (const auto& [host, holdings] : holdings_) {
     if (holdings.revision != newest.number && !newest.description.empty()) continue;
-    if (const auto change = shapes.change_from(host, holdings)) {
+    if (!healed && shapes.change_from(host, holdings, {})) {
+      healed.emplace();
+      for (const Amendment& each : ask_for_amendments(plant_, Asking::all_hosts))
+        healed->insert(each.controller);
+    }
+    if (const auto change = healed ? shapes.change_from(host, holdings, *healed) : std::nullopt) {
       throw std::runtime_error(fmt::format(
           "{} does not run the plant as it is read here, which {}. It was started from another "
           "description, or a name has another address now. Nothing was changed",

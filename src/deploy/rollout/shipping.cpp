@@ -225,6 +225,12 @@ std::optional<std::string> CodeReceiver::find(const std::string& id) const {
   if (library || !archive_up_) return library;
   std::string parcel;
   if (!attempt([&] { parcel = fetch(id); }).empty()) archive_up_ = false;
+  return take(id, parcel);
+}
+
+std::optional<std::string> CodeReceiver::take(const std::string& id,
+                                              const std::string& parcel) const {
+  std::optional<std::string> library;
   // Code that cannot be kept still runs.
   attempt([&] {
     library = unwrap(signer_, id, parcel);

@@ -63,6 +63,9 @@ class CodeReceiver {
 
   /// As st::CodeSource. Nothing, unless the plant has signed code with that id.
   [[nodiscard]] std::optional<std::string> find(const std::string& id) const;
+  /// The same for a parcel that has come from elsewhere, which it keeps if that is sound.
+  [[nodiscard]] std::optional<std::string> take(const std::string& id,
+                                                const std::string& parcel) const;
   /// The archive is asked only from now until it fails, so that a start does not wait on it for
   /// each program.
   void note_archive_up() { archive_up_ = true; }

@@ -9,6 +9,7 @@
 #include "deploy/archive/etcd_gateway.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/folder/news.hpp"
+#include "deploy/heal/inquiry.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_settings.hpp"
@@ -179,6 +180,10 @@ class Transaction {
   }
 
   void record(Revision revision) {
+    // With no host to ask, it cannot know whether the seats are still those of the revision.
+    const Revision& last = last_recorded_.number > 0 ? last_recorded_ : proposal_.running;
+    note_new_seats(last.placements, rollout_.holdings().empty() ? 0 : newest().number + 1,
+                   revision.placements);
     last_recorded_ = record_after(newest(), std::move(revision), archive_);
     outcome_.revision = last_recorded_.number;
   }
@@ -221,6 +226,7 @@ class Transaction {
     release_devices();
     if (!proposal_.change.changes_seats_live) vacate_seats();
     carry_out(proposal_.rebalancing.moves, proposal_.wanted.placements, proposal_.after);
+    require_no_news(proposal_.before, proposal_.amendments, proposal_.wanted.placements);
     if (proposal_.change.changes_seats_live && !options_.stopped) {
       outcome_.unmoved = change_seats(proposal_, status, [&](Revision step) {
         record(std::move(step));

@@ -47,10 +47,10 @@ void visit_members(Part& part, auto& io) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,
            given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, watchdogs,
            field, model, seats, source_line, pinned, empty, numbers, closed, uncounted, founding,
-           links, ring, flows] = part;
+           seated_in, links, ring, flows] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
        standbys, stop, restarts, cost, bytes, wiring, watchdogs, field, model, seats, source_line,
-       pinned, empty, numbers, closed, uncounted, founding, links, ring, flows);
+       pinned, empty, numbers, closed, uncounted, founding, seated_in, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, st::Dialect>) {
     auto& [addresses, wired_tags, rules, tool, order, strings] = part;
     io(addresses, wired_tags, rules, tool, order, strings);
@@ -59,10 +59,10 @@ void visit_members(Part& part, auto& io) {
     io(sender, from, to, valid, substitute, hold, watchdog, period, ring, initial, line);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
-           networks, one_port, code_source, ids_left_out, outlines_left_out, pasts, rules, level] =
-        part;
+           networks, one_port, code_source, ids_left_out, outlines_left_out, pasts, rules, level,
+           heal_after] = part;
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
-       networks, one_port, rules, level);
+       networks, one_port, rules, level, heal_after);
   } else if constexpr (std::is_same_v<Type, Scada>) {
     auto& [tags, modbus, mqtt, momentary] = part;
     io(tags, modbus, mqtt, momentary);

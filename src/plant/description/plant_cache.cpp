@@ -112,6 +112,7 @@ Controller outline_of(const Controller& controller) {
           .closed_seats = controller.closed_seats,
           .uncounted_seats = controller.uncounted_seats,
           .founding = controller.founding,
+          .seated_in = controller.seated_in,
           .ring = controller.ring,
           .flows = controller.flows};
 }
@@ -135,7 +136,8 @@ Plant without_controllers(const Plant& plant) {
           {},
           plant.pasts,
           plant.rules,
-          plant.level};
+          plant.level,
+          plant.heal_after};
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text,

@@ -107,9 +107,10 @@ class Reader {
   }
 
   void read(const Value& document) {
-    const Table table = document.table({"name", "keys", "cache", "revisions", "etcd", "partners",
-                                        "tuning", "host", "field", "controller", "link", "expose",
-                                        "modbus_server", "mqtt", "networks", "eds_file"});
+    const Table table =
+        document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
+                        "field", "controller", "link", "expose", "modbus_server", "mqtt",
+                        "networks", "eds_file", "heal_after"});
     eds_files_ = read_eds_files(table);
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
@@ -129,6 +130,10 @@ class Reader {
       const auto count = partners->integer(0, INT32_MAX);
       if (count != 2 && count != 4) partners->expected("2 or 4");
       partners_ = static_cast<Partners>(count);
+    }
+    if (const auto time = table.find("heal_after")) {
+      time->require_rules(plant_.rules, Level::k0_8);
+      plant_.heal_after = time->duration(std::chrono::milliseconds(100), std::chrono::days(30));
     }
     if (const auto tuning = table.find("tuning")) plant_.tuning = read_tuning(*tuning);
     if (const auto networks = table.find("networks")) plant_.networks = read_networks(*networks);

@@ -13,24 +13,8 @@
 namespace vplc::plant {
 namespace {
 
-/// Above this, queues make scans late well before the resource is full.
-constexpr double kComfortable = 0.7;
 /// For stock devices, whose cost differs more between machines.
 constexpr double kHopeless = 2;
-
-struct HostLoad {
-  std::array<double, kMaxCores> cores{};
-  double bits_out = 0;
-  double bits_in = 0;
-  double devices = 0;
-  /// By period class, the most that a lane takes besides its copies.
-  std::array<double, kPeriodClasses> lanes{};
-
-  [[nodiscard]] Usage usage(const Host& host) const {
-    return {std::reduce(lanes.begin(), lanes.end(), *std::ranges::max_element(cores)),
-            std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second), devices};
-  }
-};
 
 using ControllersById = std::map<std::uint32_t, const Controller*>;
 
@@ -70,13 +54,7 @@ class Loads {
  private:
   void add_copy(std::uint32_t host, const Controller& controller, const Work& work, double sign) {
     if (base_ != nullptr && base_->hosts.contains(host)) hosts.emplace(host, base_->hosts.at(host));
-    HostLoad& load = hosts[host];
-    load.cores[core_of_lane(lane_of(plant_.hosts[host], controller))] += sign * work.cpu;
-    double& lane = load.lanes.at(controller.period_class);
-    lane = std::max(lane, factor_of_networks(plant_) * cpu_of_lane(controller.period));
-    load.bits_out += sign * work.bits_out;
-    load.bits_in += sign * work.bits_in;
-    load.devices += sign * work.devices;
+    hosts[host].add(plant_, host, controller, work, sign);
   }
 
   const Plant& plant_;
@@ -169,6 +147,21 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
 }
 
 }  // namespace
+
+void HostLoad::add(const Plant& plant, std::uint32_t host, const Controller& controller,
+                   const Work& work, double sign) {
+  cores[core_of_lane(lane_of(plant.hosts[host], controller))] += sign * work.cpu;
+  double& lane = lanes.at(controller.period_class);
+  lane = std::max(lane, factor_of_networks(plant) * cpu_of_lane(controller.period));
+  bits_out += sign * work.bits_out;
+  bits_in += sign * work.bits_in;
+  devices += sign * work.devices;
+}
+
+Usage HostLoad::usage(const Host& host) const {
+  return {std::reduce(lanes.begin(), lanes.end(), *std::ranges::max_element(cores)),
+          std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second), devices};
+}
 
 std::vector<HostForecast> forecast(const Plant& plant) {
   std::vector<HostForecast> hosts(plant.hosts.size());

@@ -2,7 +2,7 @@
 // gone. The costs are those of costs.hpp.
 #pragma once
 
-#include "plant/plant.hpp"
+#include "plant/placement/costs.hpp"
 
 namespace vplc::plant {
 
@@ -12,6 +12,23 @@ struct Usage {
   double link = 0;  ///< In the busier direction.
   /// The cores that its stock devices take besides, which may be any of the machine's.
   double devices = 0;
+};
+
+/// Above this, queues make scans late well before the resource is full.
+inline constexpr double kComfortable = 0.7;
+
+struct HostLoad {
+  std::array<double, kMaxCores> cores{};
+  double bits_out = 0;
+  double bits_in = 0;
+  double devices = 0;
+  /// By period class, the most that a lane takes besides its copies.
+  std::array<double, kPeriodClasses> lanes{};
+
+  /// Adds that work of the controller on this host, times `sign`.
+  void add(const Plant& plant, std::uint32_t host, const Controller& controller, const Work& work,
+           double sign = 1);
+  [[nodiscard]] Usage usage(const Host& host) const;
 };
 
 struct HostForecast {

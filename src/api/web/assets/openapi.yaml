@@ -724,6 +724,7 @@ components:
         fault: {type: string}
         silent_couplers: *texts
         silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        stand_ins: {type: object, additionalProperties: {type: string}, description: "By each host that healing has taken a seat from, the host that has it now, or an empty name"}
         halts:
           type: array
           description: Every reason why the program does not run. The last three end by themselves
@@ -829,6 +830,7 @@ components:
         fault: {type: string}
         silent_couplers: *texts
         silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        stand_ins: {type: object, additionalProperties: {type: string}, description: "By each host that healing has taken a seat from, the host that has it now, or an empty name"}
         halts:
           type: array
           description: Every reason why the program does not run. The last three end by themselves

@@ -1,0 +1,61 @@
+// What every host of a plant is to know for healing. Hosts copy it from each other, in any order.
+#pragma once
+
+#include <mutex>
+
+#include "deploy/heal/amendment.hpp"
+
+namespace vplc::deploy {
+
+struct Notices {
+  std::vector<Amendment> amendments;
+  /// By host, how often it has been drained or put back. So it is drained while that is odd.
+  std::map<std::string, std::uint64_t> drains;
+  /// The Noticeboard::stamp that they go up to.
+  std::uint64_t stamp = 0;
+};
+
+/// Thread-safe. Only `save` waits for the disk.
+class Noticeboard {
+ public:
+  /// Begins with what was saved in that folder. If that is damaged, other hosts have it too.
+  explicit Noticeboard(const std::filesystem::path& data_folder);
+
+  /// Keeps those that are later than its own.
+  void take(const Notices& notices);
+  /// Only the host itself says so.
+  void note_drained(const std::string& host, bool is_drained);
+  /// Forgets the amendments that a deploy has made void.
+  void discard_void(const plant::Plant& plant);
+  /// Throws std::system_error.
+  void save();
+
+  /// It changes with each notice, and no other process has the same.
+  [[nodiscard]] std::uint64_t stamp() const;
+  /// All, unless that stamp is one of its own.
+  [[nodiscard]] Notices since(std::uint64_t stamp) const;
+  [[nodiscard]] std::vector<Amendment> amendments() const { return since(0).amendments; }
+  /// The one that is for this controller, if any.
+  [[nodiscard]] std::optional<Amendment> amendment_of(const plant::Controller& controller) const;
+  [[nodiscard]] bool is_drained(const std::string& host) const;
+
+ private:
+  template <typename Notice>
+  struct Stamped {
+    Notice notice{};
+    std::uint64_t stamp = 0;
+  };
+  /// The controller's name, and the founding and `seated_in` that it is for.
+  using Key = std::tuple<std::string, std::uint64_t, std::uint64_t>;
+
+  const std::filesystem::path file_;
+  const std::uint64_t first_stamp_;
+  /// Only for `save`.
+  std::uint64_t saved_ = 0;
+  mutable std::mutex mutex_;
+  std::uint64_t stamp_ = first_stamp_;
+  std::map<Key, Stamped<Amendment>> amendments_;
+  std::map<std::string, Stamped<std::uint64_t>> drains_;
+};
+
+}  // namespace vplc::deploy
