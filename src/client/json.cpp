@@ -384,6 +384,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.lacks_witness) json["lacks_witness"] = true;
   if (has_lone_stop(controller, status)) json["stop_on_one_disk"] = true;
   if (status.stops_with_rack) json["stops_with_rack"] = *status.stops_with_rack;
+  if (status.seats_changing) json["seats_changing"] = true;
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);
   put_unless_empty(json, "maybe_locked_couplers", status.maybe_locked_couplers);

@@ -730,6 +730,7 @@ components:
           description: Every reason why the program does not run. The last three end by themselves
           items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
+        seats_changing: {type: boolean, description: "It is taking in a host, or letting one go"}
         lacks_witness: {type: boolean, description: "Neither a coupler nor a third host would let its standby take over, so it is not protected"}
         stop_on_one_disk: {type: boolean, description: "An operator has stopped it, and no second disk is known to have that"}
         stops_with_rack: {type: string, description: "A rack that has all its copies, or a copy and most of its witnesses, though it has hosts in racks enough"}
