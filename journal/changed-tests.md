@@ -711,3 +711,7 @@ Tests that were pinned to level 0.7 are as strict as before for that level. The 
 | Seat numbers, revision numbers and messages in `test_reshape`, `test_late_etcd` and `test_true_answers` | As strict |
 | Stock devices may have four hosts | As strict. Five are refused |
 | The expected failure of a restart beside a dead host stops the third host later | Rightly narrowed. The old history is now a test that passes |
+
+## Commands held through a restart
+
+`Logix.MovesARotaryAxisByItsType` gave its first move in the first scan, which is now refused, so it runs one scan before. So does `Logix.JogsOnlyWithTheServoOnAndStopsByItsType`, whose error 5 must come from the servo being off. Neither lost an assertion.

@@ -61,6 +61,19 @@ A wrong guess: byte 52 of that line looked free, but holds the lost pulse. The l
 
 A field has no program, so it cannot know where a control word lies. Hence the description states the safe value, and a wrong one is refused. Zeros would be "disable voltage", on which a motor coasts.
 
+## Commands that are held through a restart
+
+A block's first call sees an edge. In a program with one task that was refused, since no axis has power in the first scan. A slow task may first run later, and a virtual axis of Logix always has power.
+
+| Option | Result |
+|---|---|
+| Ignore a TRUE in a block's first call | Breaks each block that is called only in one step of a sequence |
+| Ignore a TRUE in the first run of the block's task | It shows no error, a held `MC_Stop` would not hold, and a block in a slow task that waits for `Powered` would never start |
+| **Give no power until every task has run** | Each task sees what a single one does. The power comes later by the last task's phase, which is under 256 scans and usually under the number of slow tasks |
+
+Logix has the same rule by `S:FS`. Its programs do not wait for a virtual axis's power, and `vplc start` does not restart the count of scans, so that wait could have been a whole interval of the slowest task.
+A cam that waited for its lock position outlived a stop if its slave had no drive, and would have begun with its master's next move. A stop now disarms it.
+
 ## Vendors' names
 
 TwinCAT and CODESYS give one name to blocks with different inputs and rules, so a program gets one set. A union of all inputs would have hidden those rules: TwinCAT ignores an edge while a block is busy, and counts all turns of a modulo axis.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 74
+## Open: 73
 
 ### Access
 
@@ -49,7 +49,6 @@
 ### Language
 
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
-- [An `Execute` that stays TRUE through a restart can move an axis](held-execute-after-a-restart.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
 - [Some meanings of TwinCAT have no recording](some-meanings-of-twincat-have-no-recording.md)
@@ -124,7 +123,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 742
+## Closed: 743
 
 ### Access
 
@@ -597,6 +596,7 @@
 - [FOR ignored a changed end](for-ignored-a-changed-end.md)
 - [A force on a Logix word is confirmed and never reaches the coupler](force-misses-wired-bits.md)
 - [FRD of an INT from 8000 up is wrong](frd-of-an-int-from-8000-up-is-wrong.md)
+- [An `Execute` that stays TRUE through a restart can move an axis](held-execute-after-a-restart.md)
 - [A program's id misses the located variables of blocks, and aliases](id-misses-retention-and-aliases.md)
 - [In OpenPLC 4 a reset coil cuts off parallel coils](in-openplc-4-a-reset-coil-cuts-off-parallel-coils.md)
 - [In OpenPLC 4 a second block reads an old result](in-openplc-4-a-second-block-reads-an-old-result.md)

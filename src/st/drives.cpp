@@ -1,6 +1,7 @@
 #include "st/drives.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "st/check/module.hpp"
 #include "st/library/motion.hpp"
@@ -8,36 +9,45 @@
 namespace vplc::st {
 namespace {
 
-void add_axis(const Program& program, const Type& type, const std::string& name,
-              std::uint32_t offset, std::vector<WiredAxis>& axes) {
-  const Variable& drive = *type.fields->find("Drive");
-  const auto address_of = [&](std::string_view member) -> std::optional<std::uint32_t> {
-    const std::uint32_t at = offset + drive.offset + drive.type->fields->find(member)->offset;
-    for (const Twin& twin : program.twins()) {
-      if (twin.member.offset == at)
-        return twin.address - (twin.is_input ? program.inputs() : program.outputs()).offset;
-    }
-    return std::nullopt;
-  };
-  if (const auto position = address_of("Position")) {
-    axes.push_back({name, *position, address_of("ControlWord"), address_of("StatusWord"),
-                    address_of("IoStatus")});
-  }
-}
+struct PlacedAxis {
+  std::string name;
+  const Type* type;
+  std::uint32_t offset;
+};
 
-void add_axes(const Program& program, const Type& type, const std::string& name,
-              std::uint32_t offset, std::vector<WiredAxis>& axes) {
+void add_axes(const Type& type, const std::string& name, std::uint32_t offset,
+              std::vector<PlacedAxis>& axes) {
   if (!holds_axes(type)) return;
-  if (is_axis(type)) return add_axis(program, type, name, offset, axes);
+  if (is_axis(type)) return axes.push_back({name, &type, offset});
   if (type.is(Kind::array)) {
     for (Integer index = type.low; index <= type.high; ++index, offset += type.element->size)
-      add_axes(program, *type.element, fmt::format("{}[{}]", name, index), offset, axes);
+      add_axes(*type.element, fmt::format("{}[{}]", name, index), offset, axes);
     return;
   }
   for (const Variable& field : *type.fields) {
     if (field.storage == Storage::member)
-      add_axes(program, *field.type, name + "." + field.name, offset + field.offset, axes);
+      add_axes(*field.type, name + "." + field.name, offset + field.offset, axes);
   }
+}
+
+std::vector<PlacedAxis> axes_of(const Program& program) {
+  std::vector<PlacedAxis> axes;
+  for (const Tag& tag : program.tags()) {
+    if (tag.type != nullptr) add_axes(*tag.type, tag.name, tag.region.offset, axes);
+  }
+  return axes;
+}
+
+/// Of a member of its Drive.
+std::optional<std::uint32_t> address_of(const Program& program, const PlacedAxis& axis,
+                                        std::string_view member) {
+  const Variable& drive = *axis.type->fields->find("Drive");
+  const std::uint32_t at = axis.offset + drive.offset + drive.type->fields->find(member)->offset;
+  for (const Twin& twin : program.twins()) {
+    if (twin.member.offset == at)
+      return twin.address - (twin.is_input ? program.inputs() : program.outputs()).offset;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -59,10 +69,27 @@ bool holds_axes(const Type& type) {
 std::vector<WiredAxis> wired_axes(const Program& program) {
   std::vector<WiredAxis> axes;
   if (program.twins().empty()) return axes;
-  for (const Tag& tag : program.tags()) {
-    if (tag.type != nullptr) add_axes(program, *tag.type, tag.name, tag.region.offset, axes);
+  for (const PlacedAxis& axis : axes_of(program)) {
+    const auto of = [&](std::string_view member) { return address_of(program, axis, member); };
+    if (const auto position = of("Position"))
+      axes.push_back({axis.name, *position, of("ControlWord"), of("StatusWord"), of("IoStatus")});
   }
   return axes;
+}
+
+std::vector<std::string> rewired_axes(const Program& from, const Program& to) {
+  std::map<std::string, PlacedAxis> before;
+  for (const PlacedAxis& axis : axes_of(from)) before.emplace(upper(axis.name), axis);
+  std::vector<std::string> names;
+  for (const PlacedAxis& axis : axes_of(to)) {
+    const auto old = before.find(upper(axis.name));
+    const auto has_moved = [&](const char* member) {
+      return address_of(from, old->second, member) != address_of(to, axis, member);
+    };
+    if (old != before.end() && std::ranges::any_of(kMembersThatNameADrive, has_moved))
+      names.push_back(axis.name);
+  }
+  return names;
 }
 
 }  // namespace vplc::st

@@ -1,9 +1,15 @@
 // Where a program's axes meet its I/O.
 #pragma once
 
+#include <array>
+
 #include "st/program.hpp"
 
 namespace vplc::st {
+
+/// The members of Drive whose addresses say which drive an axis has.
+inline constexpr std::array kMembersThatNameADrive{"Position", "ControlWord", "TargetPosition",
+                                                   "TargetVelocity"};
 
 /// Whether it is the motion library's AXIS_REF, or an alias of that.
 bool is_axis(const Type& type);
@@ -20,5 +26,8 @@ struct WiredAxis {
 };
 
 std::vector<WiredAxis> wired_axes(const Program& program);
+
+/// The axes that stop in a change between these programs, since they may get another drive.
+std::vector<std::string> rewired_axes(const Program& from, const Program& to);
 
 }  // namespace vplc::st

@@ -116,6 +116,7 @@ class Logix : public testing::Test {
 };
 
 TEST_F(Logix, JogsOnlyWithTheServoOnAndStopsByItsType) {
+  rig_.scan();
   pulse(kJog);
   EXPECT_EQ(rig_.get(bit(kJog, ""), "EN ER ERR"), "1 1 5");
   switch_on();
@@ -160,6 +161,7 @@ TEST_F(Logix, MovesARotaryAxisByItsType) {
     EXPECT_EQ(bits(kMove), "1 0 0 1");
     return sum;
   };
+  rig_.scan();
   EXPECT_NEAR(travel("kind=0 x=225"), 225, 0.01);
   EXPECT_NEAR(travel("kind=0 x=-90"), -315, 0.01);
   EXPECT_NEAR(travel("kind=2 x=10"), 100, 0.01);
@@ -174,6 +176,38 @@ TEST_F(Logix, MovesARotaryAxisByItsType) {
   EXPECT_NEAR(rig_["M.CommandPosition"], 170, 1e-4);
   pulse(kDefine);
   EXPECT_EQ(rig_["M.CommandPosition"], 50);
+}
+
+TEST_F(Logix, ARungThatStaysTrueThroughAStartMovesNothing) {
+  rig_.scan();
+  rig_.set("", fmt::format("kind=1 x=5 go={}", 1 << kMove));
+  rig_.until(bit(kMove, "PC"));
+  rig_.halt(10);
+  rig_.prescan();
+  rig_.scan(200);
+  EXPECT_EQ(rig_.get("", "M.CommandPosition c[4].EN c[4].ER c[4].ERR"), "5.0 1 1 5");
+  rig_.change_to(compiled(), true);
+  rig_.scan(200);
+  EXPECT_EQ(rig_.get("", "M.CommandPosition c[4].EN c[4].ER c[4].ERR"), "0.0 1 1 5");
+  rig_.set("", "go=0");
+  rig_.scan();
+  pulse(kMove);
+  rig_.until(bit(kMove, "PC"));
+  EXPECT_EQ(rig_["M.CommandPosition"], 5);
+}
+
+TEST(LogixMotion, AStopEndsTheWaitOfACamForItsMaster) {
+  // S has no drive here, so a stop is no fault of it while it rests.
+  Rig rig(compile_text(
+      project({"MSO(S,c[0])MCCP(c[1],points,2,0,0,first)",
+               "MAPC(S,M,c[2],0,first,1,1,Once,Forward Only,90,0,Command,Bi-Directional)"})));
+  rig.set("", "points=[(Master:=0,Slave:=0),(Master:=7,Slave:=7)] go=1");
+  rig.until("c[0].DN");
+  rig.set("", "go=2");
+  rig.until("S.PositionCamStatus", 5);
+  rig.halt(10);
+  rig.scan();
+  EXPECT_EQ(rig.get("", "S.PositionCamStatus c[2].IP"), "0 0");
 }
 
 TEST_F(Logix, AGearWithNoClutchLosesNoWay) {
@@ -261,6 +295,24 @@ TEST(LogixExport, IsRefusedIfNothingCalculatesItsCam) {
   EXPECT_THAT(
       errors_of(project({"MAPC(S,M,c[0],0,first,1,1,Once,Immediate,0,0,Command,Bi-Directional)"})),
       HasSubstr("MAPC with a saved profile is not supported"));
+}
+
+TEST(LogixExport, IsRefusedForWhatCouldOnlyFailWhenItRuns) {
+  EXPECT_THAT(errors_of(project({"MCCP(c[0],points,129,0,0,first)"})),
+              HasSubstr("MCCP of over 128 points is not supported"));
+  EXPECT_EQ(errors_of(project({"MCCP(c[0],points,128,0,0,first)"})), "");
+  for (const char* rung : {"MAG(M,S,c[0],0,1,0,0,Actual,Real,Disabled,0,Units per sec2)",
+                           "MAPC(M,S,c[0],0,first,1,1,Once,Immediate,0,0,Actual,Bi-Directional)"}) {
+    const std::string text = project({rung, "MCCP(c[1],points,4,0,0,first)"});
+    st::CompileOptions options;
+    options.dialect.wired_tags = {{"S.Drive.Position", "%ID4"}};
+    EXPECT_EQ(errors_of(text, options), "");
+    options.dialect.wired_tags = {{"S.Drive.ControlWord", "%QW0"},
+                                  {"S.Drive.Position", "%ID4"},
+                                  {"S.Drive.StatusWord", "%IW0"},
+                                  {"S.Drive.TargetPosition", "%QD4"}};
+    EXPECT_THAT(errors_of(text, options), HasSubstr("the Actual position of S, which has a drive"));
+  }
 }
 
 TEST(LogixExport, KeepsTagsThatListTheirMembersAsStructures) {

@@ -3,6 +3,7 @@
 #include "listing/listing.hpp"
 #include "motion/rig.hpp"
 #include "plant/description/safe_drives.hpp"
+#include "st/drives.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::motion {
@@ -141,6 +142,8 @@ TEST(Change, ThatGivesAnAxisAnotherDriveMovesNeither) {
     }
     return compile_text(text);
   };
+  EXPECT_THAT(st::rewired_axes(*wired(0, 8), *wired(0, 8)), IsEmpty());
+  EXPECT_THAT(st::rewired_axes(*wired(0, 8), *wired(8, 0)), testing::ElementsAre("A", "B"));
   Rig rig(wired(0, 8), {8, 8});
   rig.until("A.Powered");
   rig.execute("Move", "Position=3000 Velocity=10000");
@@ -164,6 +167,38 @@ TEST(Change, ARestartKeepsNoOutcomeOfARetainedBlock) {
   rig.change_to(program, true);
   rig.scan(5);
   EXPECT_EQ(rig.get("", "X.Homed Home.Done"), "0 0");
+}
+
+TEST(Change, ARestartMovesNothingByACommandThatIsHeldInASlowTask) {
+  const auto program = compile_text(R"(
+    VAR_GLOBAL X, Y : AXIS_REF_VIRTUAL := (Acceleration := 1.0E4, Deceleration := 1.0E4); END_VAR
+    VAR_GLOBAL RETAIN Go : BOOL; END_VAR
+    PROGRAM Fast VAR OfX, OfY : MC_Power; END_VAR
+      OfX(Axis := X, Enable := TRUE); OfY(Axis := Y, Enable := TRUE);
+    END_PROGRAM
+    PROGRAM Idle END_PROGRAM
+    PROGRAM Slow VAR Move, Later, Turn : MC_MoveRelative; Next : BOOL; END_VAR
+      Move(Axis := X, Execute := Go, Distance := 5.0, Velocity := 100.0);
+      IF Next THEN Later(Axis := X, Execute := TRUE, Distance := 2.0, Velocity := 100.0); END_IF;
+      Turn(Axis := Y, Execute := Y.Powered, Distance := 3.0, Velocity := 100.0);
+    END_PROGRAM
+    CONFIGURATION C RESOURCE R ON PLC
+      TASK A(INTERVAL := T#2ms); TASK B(INTERVAL := T#10ms); TASK D(INTERVAL := T#10ms);
+      PROGRAM F WITH A : Fast; PROGRAM I WITH B : Idle; PROGRAM S WITH D : Slow;
+    END_RESOURCE END_CONFIGURATION)");
+  Rig rig(program);
+  rig.scan(20);
+  rig.set("", "Go=1");
+  rig.until("S.Move.Done");
+  rig.change_to(program, true);
+  rig.scan(100);
+  EXPECT_EQ(rig.get("", "Go X.SetPosition S.Move.Error Y.SetPosition"), "1 0.0 1 3.0");
+  // A block that a sequence first calls later on gives a command, and so does a new edge.
+  rig.set("", "Go=0 S.Next=1");
+  rig.until("S.Later.Done");
+  rig.set("", "Go=1");
+  rig.until("S.Move.Done");
+  EXPECT_NEAR(rig["X.SetPosition"], 7, 1e-9);
 }
 
 TEST(Listing, ShowsAProgramWithAxes) {

@@ -10,6 +10,7 @@
 #include "base/file.hpp"
 #include "st/carry_plan.hpp"
 #include "st/halt_mark.hpp"
+#include "st/prescan.hpp"
 #include "st/runtime/temporary_folder.hpp"
 #include "st/translate.hpp"
 
@@ -164,6 +165,12 @@ void Rig::trip(int periods) {
 void Rig::halt(int periods) {
   st::pass_over_scan(image_);
   trip(periods);
+}
+
+void Rig::prescan() {
+  for (const st::Tag& tag : program_->tags()) {
+    if (tag.name == st::kPrescanned) image_[tag.region.offset] = 0;
+  }
 }
 
 void Rig::change_to(std::shared_ptr<const st::Program> program, bool warm) {

@@ -50,6 +50,8 @@ class Rig {
   void trip(int periods);
   /// The same, while the program and its time stand still.
   void halt(int periods);
+  /// As in `vplc start` of a program from Logix.
+  void prescan();
   /// As in a deploy, or with `warm` as in a start from disk.
   void change_to(std::shared_ptr<const st::Program> program, bool warm = false);
 

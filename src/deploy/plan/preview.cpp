@@ -6,6 +6,7 @@
 #include <future>
 
 #include "st/carry_plan.hpp"
+#include "st/drives.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/runtime/temporary_folder.hpp"
 #include "st/study.hpp"
@@ -121,6 +122,11 @@ Comparison describe_programs(const st::Program& from, const st::Program& to, boo
   const st::CarryPlan plan = st::plan_online_change(from, to);
   Comparison found{describe_rules(from, to) + describe_variables(from, to), plan.risks(),
                    plan.removed_steps()};
+  for (const std::string& axis : st::rewired_axes(from, to)) {
+    found.text += fmt::format(
+        "  ~ the axis {} gets other addresses, so it stops and needs a reset if it has power\n",
+        axis);
+  }
   if (ends_run) {
     for (const std::string& risk : st::warm_restart(from, to).risks()) {
       if (std::ranges::count(found.risks, risk) == 0) found.risks.push_back(risk);

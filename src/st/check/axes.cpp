@@ -42,6 +42,20 @@ Position declaration_of(const Expression& place) {
   return place.variable != nullptr ? place.variable->position : declaration_of(place.operands[0]);
 }
 
+bool is_of_logix(const Expression& axis) {
+  return axis.type->fields->find("Logix") != nullptr;
+}
+
+/// The scans that it takes after a start until every task has run. A prescan does not restart their
+/// count, so the instructions of Logix go by S:FS instead.
+Integer scans_of_first_runs(const Module& module, const Expression& axis) {
+  if (is_of_logix(axis)) return 0;
+  std::uint64_t last_phase = 0;
+  for (const auto& [name, rhythm] : module.rhythms)
+    last_phase = std::max(last_phase, rhythm.second);
+  return last_phase + 1;
+}
+
 Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagnostics) {
   const std::string name = name_of_place(axis);
   const Position position = declaration_of(axis);
@@ -51,9 +65,8 @@ Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagno
   if (wired.empty() && !is_virtual) {
     diagnostics.note_unwired(name);
     const std::string way =
-        axis.type->fields->find("Logix") != nullptr
-            ? "[controller.tags]"
-            : fmt::format("a VAR_CONFIG, or declare it as {}", kVirtualAxisType);
+        is_of_logix(axis) ? "[controller.tags]"
+                          : fmt::format("a VAR_CONFIG, or declare it as {}", kVirtualAxisType);
     diagnostics.warn(position, fmt::format("'{}' has no drive, so it is only simulated; give its "
                                            "Drive addresses in {}",
                                            name, way));
@@ -85,7 +98,7 @@ Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagno
 Integer addresses_of(const Wires& wired) {
   constexpr Integer kBeyondAddresses = 1U << 21U;
   Integer all = 0;
-  for (const char* member : {"Position", "ControlWord", "TargetPosition", "TargetVelocity"}) {
+  for (const char* member : kMembersThatNameADrive) {
     if (wired.contains(member)) all = all * kBeyondAddresses + wired.at(member);
   }
   return all;
@@ -162,11 +175,12 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
     diagnostics.attempt([&] {
       const Wires& wires = wired[name_of_place(axis)];
       const Wiring wiring = wiring_of(axis, wires, diagnostics);
-      before.push_back(
-          call(module, axis, "Sense",
-               list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position),
-                       make_constant(elementary("ULINT"), {addresses_of(wires)}, position),
-                       was_halted)));
+      before.push_back(call(
+          module, axis, "Sense",
+          list_of(
+              make_constant(byte, {static_cast<Integer>(wiring)}, position),
+              make_constant(elementary("ULINT"), {addresses_of(wires)}, position), was_halted,
+              make_constant(elementary("DINT"), {scans_of_first_runs(module, axis)}, position))));
     });
   }
   before.push_back(assign(

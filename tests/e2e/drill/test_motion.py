@@ -35,6 +35,13 @@ class ShaftTest(PlantCase):
         self.wait_for(lambda: self.shaft("ErrorID") == "mcErrorHalted", "the error")
         self.assertEqual(self.shaft("SetPosition"), position)
 
+    def test_a_plan_names_an_axis_that_gets_other_addresses(self):
+        self.up()
+        encoder = "VAR_CONFIG Line.Shaft.Drive.Position AT %ID0 : DINT; END_VAR\n"
+        (self.folder / "line.st").write_text(SHAFT.replace("_VIRTUAL", "") + encoder)
+        plan = self.run_vplc("deploy", self.plant, "--dry-run").stdout
+        self.assertIn("~ the axis Shaft gets other addresses, so it stops", plan)
+
     def test_the_rotary_filler_rides_through_kills_on_simulated_time(self):
         plant = shutil.copytree(EXAMPLE, self.folder / "rotary") / "plant.toml"
         options = ["--duration", "20s", "--kills", "20", "--json"]

@@ -201,6 +201,15 @@ class Reader {
       return false;
     const std::string member = name.substr(end + kDrive.size());
     const DataType& type = drive_member(member, position);
+    if (upper(member) == "CONTROLWORD" && project_.actual_masters.contains(axis)) {
+      project_.attempt([&] {
+        refuse(
+            project_.actual_masters.at(axis),
+            "following the Actual position of {}, which has a drive, is not supported; follow its "
+            "Command position",
+            axis->name);
+      });
+    }
     claim(read_location(address, position, Addresses::bytes), type.size, position);
     parse(diagnostics_.keep(fmt::format("VAR_CONFIG {}.Drive.{} AT {} : {}; END_VAR",
                                         axis->variable, member, address,

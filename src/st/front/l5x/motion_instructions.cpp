@@ -1,4 +1,6 @@
 // Motion. Each instruction calls a method of its axis, in library/motion/logix_axes.st.
+#include <charconv>
+
 #include "st/front/l5x/axes.hpp"
 #include "st/front/l5x/instructions.hpp"
 
@@ -191,18 +193,32 @@ void redefine(Lowering& at) {
           is_of_command(at, 3), real(at, 4)});
 }
 
+/// Whether it follows the Command position of its master, which is its second operand.
+Expression follows_command(Lowering& at, std::size_t operand) {
+  Expression follows = is_of_command(at, operand);
+  if (follows.text != "TRUE") at.project().actual_masters.try_emplace(at.tag(1).root, at.here());
+  return follows;
+}
+
 void gear(Lowering& at) {
   const bool is_in_counts = plain(at.texts()[8]) == "FRACTION" ||
                             choice(at, 8, {"REAL", "FRACTIONSLAVEMASTERCOUNTS"}) == 1;
   Rates rates(at);
   rates.ramp("Accel", 10, 11);
   at.put("_0.GearTo(_1, _2, _3, _4, _5, _6, _7, _8, _9);",
-         {axis(at, 0), control(at, 2), axis(at, 1), at.dint(3), is_of_command(at, 7),
+         {axis(at, 0), control(at, 2), axis(at, 1), at.dint(3), follows_command(at, 7),
           real(at, is_in_counts ? 5 : 4), is_in_counts ? real(at, 6) : at.number(1),
           at.boolean(is_in_counts), is_enabled(at, 9), rates.code});
 }
 
 void calculate_cam(Lowering& at) {
+  // As in MC_CAM_REF.
+  constexpr unsigned kMostPoints = 128;
+  const std::string_view length = at.texts()[2];
+  std::uint64_t points = 0;
+  const char* const end = length.data() + length.size();
+  if (std::from_chars(length.data(), end, points).ptr == end && points > kMostPoints)
+    refuse(at.here(), "MCCP of over {} points is not supported", kMostPoints);
   at.put("MC__CalculateCam(_0, _1, _2, _3, _4, _5);",
          {control(at, 0), array_of(at, 1, "CAM"), array_of(at, 5, "CAM_PROFILE"), at.dint(2),
           real(at, 3), real(at, 4)});
@@ -217,11 +233,13 @@ void cam(Lowering& at) {
   choice(at, 12, {"BIDIRECTIONAL"});
   const std::int64_t schedule =
       choice(at, 8, {"IMMEDIATE", "PENDING", "FORWARDONLY", "REVERSEONLY", "BIDIRECTIONAL"});
-  at.put(at.run(at.call(at.member(axis(at, 0), "CamTo"),
-                        {control(at, 2), axis(at, 1), array_of(at, 4, "CAM_PROFILE"), at.dint(3),
-                         is_of_command(at, 11), real(at, 5), real(at, 6),
-                         at.boolean(choice(at, 7, {"ONCE", "CONTINUOUS"}) == 1),
-                         at.number(schedule), real(at, 9), real(at, 10)})));
+  // A pending cam keeps the master of the one before it.
+  const Expression of_command = schedule == 1 ? is_of_command(at, 11) : follows_command(at, 11);
+  at.put(at.run(
+      at.call(at.member(axis(at, 0), "CamTo"),
+              {control(at, 2), axis(at, 1), array_of(at, 4, "CAM_PROFILE"), at.dint(3), of_command,
+               real(at, 5), real(at, 6), at.boolean(choice(at, 7, {"ONCE", "CONTINUOUS"}) == 1),
+               at.number(schedule), real(at, 9), real(at, 10)})));
 }
 
 void require_first_input(Lowering& at, std::size_t operand) {
@@ -255,6 +273,17 @@ void transitional(Lowering& at) {
   at.put("_0.31 := _1;", {flags, at.power});
 }
 
+/// The prescan clears EN, so in a first scan a rung that has stayed true looks like a new command.
+template <std::size_t Control, void (*Run)(Lowering&)>
+void unless_first_scan(Lowering& at) {
+  at.put_if(at.name(kFirstScan),
+            [&] { at.put("MC__Answer(_0, MC_ERROR#mcErrorDisabled);", {control(at, Control)}); });
+  at.put_if(at.negated(at.name(kFirstScan)), [&] { Run(at); });
+}
+
+template <std::size_t Control, void (*Run)(Lowering&)>
+constexpr auto kMoving = transitional<Control, unless_first_scan<Control, Run>>;
+
 void servo_on(Lowering& at) {
   simple(at, "ServoOn");
 }
@@ -276,16 +305,16 @@ std::vector<Instruction> motion_instructions() {
                                {"MAFR MASR", 2, always, transitional<1, reset_axis>},
                                {"MGSR", 2, always, transitional<1, reset_group>},
                                {"MAH", 2, always, transitional<1, home>},
-                               {"MAM", kAnyNumber, always, transitional<1, move>},
-                               {"MAJ", kAnyNumber, always, transitional<1, jog>},
+                               {"MAM", kAnyNumber, always, kMoving<1, move>},
+                               {"MAJ", kAnyNumber, always, kMoving<1, jog>},
                                {"MAS", 9, always, transitional<1, stop>},
                                {"MCD", 17, always, transitional<1, change_dynamics>},
                                {"MRP", 5, always, transitional<1, redefine>},
                                {"MAR", 7, always, transitional<1, arm_registration>},
                                {"MDR", 3, always, transitional<1, disarm_registration>},
-                               {"MAG", 12, always, transitional<2, gear>},
+                               {"MAG", 12, always, kMoving<2, gear>},
                                {"MCCP", 6, always, transitional<0, calculate_cam>},
-                               {"MAPC", 13, always, transitional<2, cam>}};
+                               {"MAPC", 13, always, kMoving<2, cam>}};
   for (Instruction& each : all) each.needs_axes = true;
   return all;
 }

@@ -88,6 +88,8 @@ class Project {
   std::map<std::string, Scope> add_ons;
   /// Whether any code names S:N or S:Z. Otherwise no instruction sets them.
   bool reads_flags = false;
+  /// The axes whose Actual position a gear or cam follows, each with the first that does.
+  std::map<const Tag*, Position> actual_masters;
   /// Until `attempt` has reported something.
   bool is_sound = true;
 

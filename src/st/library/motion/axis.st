@@ -28,6 +28,9 @@ FUNCTION_BLOCK AXIS_REF
     Wiring : MC__Wiring;
     // Differs after a deploy that may have given it another drive.
     Addresses : ULINT;
+    // The scans until every task has run since the start. With no power for so long, it refuses
+    // each command that has stayed TRUE, however late its block is first called.
+    Waits : DINT := -1;
     // Modulo and CountsPerUnit, as they were when it last had no power.
     Span : LREAL;
     Scale : LREAL := 1.0;
@@ -64,9 +67,10 @@ FUNCTION_BLOCK AXIS_REF
   // Before the tasks.
 
   METHOD Sense
-    VAR_INPUT Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; END_VAR
+    VAR_INPUT Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; FirstRuns : DINT; END_VAR
     VAR Seconds : LREAL; Moved : DINT; END_VAR
     IsAdvanced := FALSE;
+    Waits := SEL(Waits < 0, MAX(Waits - 1, 0), FirstRuns);
     IF Wired <> Wiring OR WiredAt <> Addresses THEN
       Lose(MC_ERROR#mcErrorSettings);
       Wiring := Wired;
@@ -74,7 +78,10 @@ FUNCTION_BLOCK AXIS_REF
       IsHeard := FALSE;
       Span := -1.0;
     END_IF;
-    IF WasHalted THEN Lose(MC_ERROR#mcErrorHalted); END_IF;
+    IF WasHalted THEN
+      Lose(MC_ERROR#mcErrorHalted);
+      {VENDOR_HALTED}
+    END_IF;
     IF Wiring = MC__Wiring#mc__Virtual THEN
       IF NOT Powered THEN PowerUp(TRUE); END_IF;
       RETURN;
@@ -138,7 +145,7 @@ FUNCTION_BLOCK AXIS_REF
     // In velocity mode, the drive cannot tell that it lags.
     IF NOT HasSettings() OR (Wiring = MC__Wiring#mc__CyclicVelocity AND NOT (MaxLag > 0.0)) THEN
       Fail(MC_ERROR#mcErrorSettings);
-    ELSIF IsReady THEN
+    ELSIF IsReady AND Waits = 0 THEN
       Powered := TRUE;
       State := MC_AXIS_STATE#mcStandstill;
       Rest();
@@ -886,7 +893,7 @@ FUNCTION_BLOCK AXIS_REF
     IF Powered THEN
       Drive.Command(SEL(Homing = MC__Homing#mc__Begun OR Homing = MC__Homing#mc__Seeking,
                         16#0F, 16#1F));
-    ELSIF IsWanted AND IsHeard AND State = MC_AXIS_STATE#mcDisabled THEN
+    ELSIF IsWanted AND IsHeard AND State = MC_AXIS_STATE#mcDisabled AND Waits <= 1 THEN
       Drive.Enable();
     ELSE
       Drive.Command(SEL(IsResetting, 16#02, 16#82));

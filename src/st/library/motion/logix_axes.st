@@ -118,6 +118,7 @@ END_FUNCTION
   Trigger : MC_TRIGGER_REF;
   Registration : MC_TouchProbe;
 {end}
+{define VENDOR_HALTED} Disarm();
 {define VENDOR_BEFORE} IF Registration.Busy THEN WatchProbe(); END_IF; ReadStatus();
 {define VENDOR_AFTER} WatchCams(); ReadStatus();
 {define VENDOR_METHODS}
