@@ -715,3 +715,15 @@ Tests that were pinned to level 0.7 are as strict as before for that level. The 
 ## Commands held through a restart
 
 `Logix.MovesARotaryAxisByItsType` gave its first move in the first scan, which is now refused, so it runs one scan before. So does `Logix.JogsOnlyWithTheServoOnAndStopsByItsType`, whose error 5 must come from the servo being off. Neither lost an assertion.
+
+## Changes of period and the head start, by a second reader
+
+| Change | Verdict of a model tester |
+|---|---|
+| `reshaping_test` no longer demands a stop for `[tuning]` | Gone with its feature. `NewSettings.NoneChangesLiveBeforeTheCommitOfAnUpgrade` demands it at level 0.7 |
+| `rewiring_test` marks the controller as halted when its period changes | As strict for the new run that it tests |
+| `test_deploy` and `test_deploy_guards` change `model_seed` in place of the period | As strict. They demand the same refusals, for an edit that still needs a stop |
+| `test_reshape` expects "Empty it first" for a new address | Gone with its feature. The deploy is still refused |
+| `test_drill` and `history_test` gain a period and two families | Stricter |
+| `PlantedInLinks` passes over a datagram with no parcels | As strict. Such a datagram has no values to alter |
+| `APauseOfAnyLengthMovesNoControllerAndLeavesNoStorm` is unchanged | **Weaker than its name.** Its limits on frames [fail at other phases](bugs/pause-triples-the-frames.md) |

@@ -36,4 +36,6 @@ A first idea was to count the former period down by scans. Scans that are late r
 - **An adapter's RPI and timeout** are fixed when its connection opens, and a new one drops its outputs. Keeping a longer timeout than the description gives would leave outputs on for longer after the death of all hosts, so the deploy refuses, and says what keeps them.
 - **`safe`, `stay_safe`, `latch` and a device's blocks** stay part of a coupler's identity. That is the only thing which shows that a field has missed a change of them, and a wrong safe value is worse than two deploys.
 - **A field of 0.7.0** heeds notices, so it was thought to follow. On real processes it rebuilt its couplers for the revision, which tripped them. The deploy now refuses while such a field drives.
+- **Drives.** Outputs leave half a period after their scan, so from 20 to 5 ms the setpoints come 7.5 ms sooner from then on. For the rotary filler's starwheels that is a step of 4,900 counts, and their simulated drives allow 4,096.
+  A model tester saw the filler fault in both tries, and in one of two from 10 to 20 ms. The model also keeps its first period, as a real drive keeps its cycle time. So the deploy refuses. Spreading the shift over many scans was not tried.
 - **`field` and `model`** restart the couplers, which go safe in any case.

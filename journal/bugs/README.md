@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 73
+## Open: 77
 
 ### Access
 
@@ -22,7 +22,9 @@
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
+- [A field that starts on an edited period trips when that is deployed](field-starts-on-an-edited-period.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
+- [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
@@ -76,6 +78,7 @@
 ### Status and history
 
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
+- [The status shows the period of the local file](status-shows-the-files-period.md)
 
 ### Takeovers
 
@@ -102,6 +105,7 @@
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
 - [Multicast and the primary fail in one period](multicast-and-primary-fail-together.md)
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
+- [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
 - [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)

@@ -4,6 +4,7 @@
 - **State.** Open.
 - **Found by** a model tester of deploys.
 - **How it showed.** Beside a long scan at 2 s, a new controller at 40 ms had a takeover in each slow scan.
+  One that went from 100 ms to 2 ms beside a `scan_cost` of 25 ms had some 50 takeovers in 4 s, and tripped. The deploy gave no warning, and `vplc check` said that the load fits.
 - **Cause.** Running controllers keep their class, so none is free above them.
 - **Fix.** Not tried. A running controller would have to change its lane.
 - **Test.** tests/open/test_revisions.py has the expected failure `test_a_faster_controller_gets_a_thread_of_its_own`.

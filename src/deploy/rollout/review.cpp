@@ -17,6 +17,7 @@
 #include "deploy/revision/layout.hpp"
 #include "plant/description/link_rings.hpp"
 #include "plant/description/stop_values.hpp"
+#include "st/drives.hpp"
 #include "st/syntax/source.hpp"
 
 namespace vplc::deploy {
@@ -171,6 +172,25 @@ void require_fit_couplers(const Proposal& proposal) {
   }
 }
 
+/// Outputs leave a share of the period after their scan, so a new period shifts the setpoints in
+/// time. A drive that moves takes that for a step.
+void require_drives_keep_period(const Proposal& proposal, const ProgramPairs& programs) {
+  const plant::Plant& before = proposal.before;
+  const std::set<std::string> halted = halted_in(before, proposal.rollout->status());
+  for (const auto& [name, pair] : programs) {
+    const Duration period = before.controllers[before.controller_index(name)].period;
+    const Duration next = proposal.after.controllers[proposal.after.controller_index(name)].period;
+    if (next == period || halted.contains(name)) continue;
+    for (const st::WiredAxis& axis : st::wired_axes(*pair[0])) {
+      if (!axis.control_word) continue;
+      throw std::runtime_error(fmt::format(
+          "nothing was changed: a new period would make the setpoints of {0}.{1} jump. Bring its "
+          "axes to rest, and stop {0} for this deploy",
+          name, axis.name));
+    }
+  }
+}
+
 }  // namespace
 
 bool review(Proposal& proposal) {
@@ -207,6 +227,7 @@ bool review(Proposal& proposal) {
   require_safety(proposal, proposal.balanced(), proposal.rollout->settled_status(),
                  running.number > 0);
   require_fit_couplers(proposal);
+  require_drives_keep_period(proposal, shown.programs);
   if (!change.displaced.empty()) {
     throw std::runtime_error(fmt::format(
         "nothing was changed: the gaps of removed couplers leave those of {} no room to keep their "

@@ -4,7 +4,7 @@ import json
 import pathlib
 import shutil
 
-from plant_case import PlantCase
+from plant_case import PlantCase, own_network
 
 EXAMPLE = pathlib.Path(__file__).parents[3] / "examples" / "rotary"
 SHAFT = """PROGRAM Line
@@ -50,3 +50,21 @@ class ShaftTest(PlantCase):
         self.assertEqual(report["standby_took_over"], 20)
         self.assertEqual((report["model_damage"], report["safe_trips"]), (0, 0))
         self.assertGreaterEqual(report["outputs_checked"], 49_000)
+
+
+class DriveTest(PlantCase):
+    def write_plant(self):
+        shutil.copytree(EXAMPLE, self.folder, dirs_exist_ok=True)
+        text = self.plant.read_text().replace("127.0.3.", own_network(self.folder))
+        self.plant.write_text(text.replace('"2ms"', '"50ms"\nwatchdog = "10s"'))
+        self.run_vplc("check", self.plant)
+
+    def test_a_controller_with_drives_takes_a_new_period_only_when_stopped(self):
+        self.up()
+        self.rewrite_plant(self.plant.read_text().replace('"10s"', '"12s"'))
+        self.run_vplc("deploy", self.plant)
+        self.rewrite_plant(self.plant.read_text().replace('"50ms"', '"40ms"'))
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("setpoints of filler.Carousel jump", refusal)
+        self.run_vplc("stop", self.plant, "filler")
+        self.assertIn("filler stays safe until", self.run_vplc("deploy", self.plant).stdout)
