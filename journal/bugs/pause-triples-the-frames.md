@@ -13,6 +13,6 @@
   | 2.6 | 8 | 2.50 | 0 | 1.01 |
   | 7.4 | 5 | 3.10 | 1 | 1.23 |
 
-- **Cause.** Not traced. The head start's author saw the same at 1.3 periods without that change.
+- **Cause.** Not traced. It is older than the head start. Without that change, 34 of the 80 runs were over the first limit, where 25 are now. But only one was over the second, with 1.15.
 - **Fix.** Not tried.
 - **Test.** None. To see it, run that test's plant for a part of a period more before the pause.
