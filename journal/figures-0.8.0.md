@@ -1,0 +1,53 @@
+# The figures of 0.8.0
+
+All runs had the plant of `vplc generate`, on virtual AMD EPYC machines of 32 cores that ran nothing else. They alternated with 0.7.0, with a fresh seed each, and every run is listed. None had a wrong output.
+
+## Twenty kills
+
+This is `vplc drill --duration 120s --kills 20`, at 2ab5e0a4. Every kill counted, and each run checked over 15 million scans.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Seconds for which other tenants held the CPUs | 10.4, 7.2, 1.9 | **177.6,** 1.2, 0.9 |
+| Machine stops | 4, 45, 0 | 5,280, 1, 0 |
+| Longest gap at 2 ms | 2.30, 1.86, 2.56 | 38.19, 2.16, 1.98 |
+| At 10 ms | 1.59, 2.14, 1.80 | 11.31, 1.60, 1.90 |
+| At 100 ms | 1.22, 1.24, 1.23 | 1.66, 1.05, 1.07 |
+| Trips | 161, 20, 92 | 958,480, 30, 0 |
+| Unprovoked takeovers | 1,124, 854, 447 | 88,680, 154, 206 |
+| Overhead at 2 ms, in µs | 42.5, 42.2, 41.4 | 71.4, 40.6, 38.0 |
+| The largest host, in MB | 174, 173, 176 | 362, 174, 169 |
+
+The two calm runs of 0.8.0 also had the calmest machine, so they do not show a gain at 2 ms. The disturbed one shows that storms are not ended: stops of at most 32 ms gave a gap of 76 ms, and 311,092 misses at 2 ms had a floor under 1.5.
+
+The longest gaps of the calm runs were not at a kill. In each, one lane stalled for 2.6 to 4 ms:
+
+- **2.16.** The primary's lane stalled for 3 ms, from 1.4 ms before the gap began. It came back and scanned late, and its standby claimed only then.
+- **1.98 and 1.89.** The standby's suspicion took 2.7 and 1.7 ms, and all that followed it 0.3 and 0.5 ms. So the wait before a claim is where to look next.
+
+## Before the work on timing
+
+This is `--duration 42s --kills 7`, at d7b9420c, which has the mends of wrong answers and the levels. They cost nothing that these runs show.
+
+| | 0.7.0 | d7b9420c |
+|---|---|---|
+| Machine stops | 99, 10, 243 | 25, 0, 21 |
+| Longest gap at 2 ms | 3.03, 2.14, 8.34 | 3.83, 2.12, 2.99 |
+| At 10 ms | 2.25, 1.38, 2.29 | 1.42, 1.44, 1.42 |
+| Trips | 1,087, 36, 2,398 | 93, 19, 102 |
+| Overhead at 2 ms, in µs | 50.1, 47.4, 50.8 | 47.3, 46.1, 47.2 |
+
+On a noisy Intel Xeon, one run of that commit with 20 kills had 862 machine stops, gaps of 12.64, 6.55 and 1.40, and 60,964 trips. Another did not start, with 368 of 600 controllers protected, which is not traced.
+
+## A rolling upgrade
+
+0.7.0 did a rolling restart, and 84ef80ec rolled the plant from 0.7.0. **No run finished:** each was cut off after 130 s, which was a wrong guess at how long a roll takes. It needs about 200 s, and over ten minutes at stretch 5.
+
+| | Restart of 0.7.0 | Upgrade |
+|---|---|---|
+| Hosts done at stretch 5 | 6, 6, 6 | 6, 6, 6 |
+| Longest gap there, and trips | 1.20, 1.29, 1.20, and none | 1.20, 1.21, 1.30, and none |
+| Hosts done at 2 ms | 19, 20, 21 | 19, 18, 20 |
+| Longest gap at 2 ms | 2.20, 1.99, 2.07 | 2.15, 2.66, 2.64 |
+| Trips | 172, 0, 85 | 33, 528, 71 |
+| Machine stops | 7, 2, 1 | 9, 117, 1 |
