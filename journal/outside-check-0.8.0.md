@@ -96,3 +96,62 @@ Of 442 scripts, 387 passed on 145b84b2 in one run, on an overloaded machine. Of 
 | 3 of rings | They no longer set up, since `vplc check` refuses their rings |
 | 5 | They need a build of 0.5.0, and were not run |
 | The rest | They show open bugs or do not set up. Four of them were tried on 0.7.0 too, and ended alike. The others were not compared |
+
+## The second check: seats, periods, missing servers and healing
+
+Another model tester that wrote none of vplc repeated the check on later builds of 0.8.0, with the promises below added. It too must be repeated on the release.
+
+**No confirmed write was lost or doubled, and no output or value was wrong.** It found that [healing tells of a move before it is done](bugs/healing-is-told-before-it-is-done.md), and that [a start can hold up a change of period](bugs/start-during-a-change-of-period.md).
+
+| Source | Promise | How the record is checked |
+|---|---|---|
+| [Reshaping](../docs/reshaping.md) | A controller moves to other hosts with all its values, and one server may fail meanwhile | Every earlier check, with a kill, a cut or a power cut during the deploy. Afterwards no copy is on an old host |
+| Reshaping | A period changes with no stop, and timers go by the time that has passed | The timer's step is the deployed period, and it keeps to the couplers' clock |
+| [Faults](../docs/faults.md) | One missing server holds up no resume or restart | Each controller confirms a write on two disks without it. Then the power fails again, and another one is missing |
+| [Healing](../docs/healing.md) | Seats leave a host that is gone, with no operator and no etcd | Four of seven hosts die one by one. Each controller must then confirm a write |
+| Healing | Deploys and starts work as before | On the three that are left: a deploy, a rollback, a shutdown, `deploy --stopped`, and power cuts with a disk emptied or put back |
+| Healing | Hosts that were healed away start no old state | After a power cut only those four boot, and get `vplc resume --lost --start`. It refused all six controllers |
+| Healing | A drained host keeps its seats, and one that returns gets its own back | The status, after a kill, a freeze, an old disk or a minority's partition |
+
+Controllers ran at 40 to 400 ms, and `heal_after` was 0.5 to 2 s. Up to three plants shared three CPUs with a full CI run. Each seed was drawn at random and run once. Four deaths in a row, with what follows them, count as one fault.
+
+| Run | Hosts | Seed | Faults | Confirmed writes | Outcome |
+|---|---|---|---|---|---|
+| Several at once | 4 | 1518715 | 21 | 2,099 | Failed by a mistake of the checker |
+| Moves and periods | 5 | 10655147 | 13 | 1,642 | Failed: a start held up a deploy. Also mistakes of the checker |
+| Periods, with no stops | 4 | 8275770 | 10 | 1,111 | Passed |
+| One server missing | 3 | 1746927 | 2 | 1,620 | Failed by mistakes of the load and the checker |
+| One server missing | 3 | 4944782 | 5 | 746 | Passed |
+| Down to three: power cuts, deploy, rollback | 7 | 16115387 | 3 | 996 | Passed |
+| One host or a minority gone | 7 | 6325957 | 9 | 1,155 | Passed |
+| Down to three: `deploy --stopped`, empty disk | 7 | 2813782 | 2 | 1,136 | **Failed:** a controller waited for hosts that healing had given up. Also a mistake of the checker |
+| Several at once, while healing | 5 | 12874565 | 14 | 989 | Failed by a mistake of the checker |
+| Down to three: deploy, rollback, light load | 7 | 3327157 | 2 | 165 | Passed |
+| Down to three: old disk, `deploy --stopped` | 7 | 8596067 | 2 | 759 | **Failed:** stale streams |
+| Down to three: empty disk, no etcd | 7 | 2621048 | 2 | 655 | Passed |
+| Healing with moves and periods | 7 | 7702275 | 9 | 1,094 | Failed: a start held up a deploy. Also a mistake of the checker |
+| Down to three: old and empty disks, `deploy --stopped` | 7 | 10423681 | 3 | 938 | Passed |
+| Roll from 0.7.0, several at once | 3 | 201808 | 22 | 1,486 | Failed by mistakes of the checker |
+| Single faults and services | 3 | 14079270 | 40 | 2,112 | Passed |
+
+The first five ran on a build without healing. In all there were 159 faults, 18,703 confirmed writes, 1,212 writes with no known outcome, 216,966 coupler outputs and 161,383 device writes. Healing took the seats of a host 66 times.
+
+**The load was changed after seed 2813782.** It now waits until a host's seats are free before the next fault, and fails if that takes 15 s more. So later runs do not reach that bug. A death, a deploy or a power cut during the move of one host's seats is still tried.
+
+**The stale streams are not explained for certain.** For 15 s, with all seven hosts up, their APIs often did not answer each other, and the history told of two losses that were none. Scans went on. Three plants of seven hosts were running on the three CPUs then. Seed 10423681 had the same faults beside fewer, and passed.
+
+The mistakes were mended, and the same records checked again:
+
+- The load's operator waited for `lost` before a resume. Beside a missing server the state is `unknown`, and the runbook says to resume.
+- The checker did not allow what the manual does: the new run of a stopped controller with a new period, `LOST_SCANS()` of 0 after a shutdown, a deploy that healing overtakes, and exit 1 of a host that is stopped while it is cut off.
+- It took a panel's restored value for an old one, and a stop that "may or may not have been done" and its repeat for two. It took the last output of a field that had ended for one that was on, and again read `LOST_SCANS()` from a later start.
+
+Nine errors were planted in two of these records, three of them for the new checks of moves and periods. It caught all nine. None was planted for the checks of healing's seats.
+
+Findings that load may explain:
+
+- MQTT devices got 25 needless `DDEATH`s in six runs, most while seats moved. A `DBIRTH` followed within a second in those that were looked at. The run with a light load had one, so load may not be the only cause.
+- One deploy exited with 1, since a controller that ran had "no primary that answers". A seat of it was going back to its host.
+- A host in a partitioned minority told of the loss of a controller that ran on the other side.
+
+Not checked: racks, witnesses, healing with no room, the default `heal_after`, the removal of a host that was healed away, and changes of `cores` or `address`.

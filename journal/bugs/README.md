@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 77
+## Open: 79
 
 ### Access
 
@@ -30,6 +30,7 @@
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
+- [A start during a change of period holds up the whole deploy](start-during-a-change-of-period.md)
 
 ### Devices and fields
 
@@ -77,6 +78,7 @@
 
 ### Status and history
 
+- [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [The status shows the period of the local file](status-shows-the-files-period.md)
 
