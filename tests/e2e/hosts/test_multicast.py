@@ -35,7 +35,9 @@ class DrillTest(EthernetCase):
 
     def assert_shared(self, report):
         """Without multicast, hosts send at least as many datagrams as they get."""
-        for period in report["periods"]:
+        # A period that a reshape passes through has no lanes of its own, and so no costs.
+        periods = {period["period_ms"]: period for period in report["periods"]}
+        for period in (periods[20], periods[100]):
             received = period["datagrams_received_per_scan"]
             self.assertLess(period["datagrams_sent_per_scan"], 0.8 * received)
 
