@@ -727,3 +727,23 @@ Tests that were pinned to level 0.7 are as strict as before for that level. The 
 | `test_drill` and `history_test` gain a period and two families | Stricter |
 | `PlantedInLinks` passes over a datagram with no parcels | As strict. Such a datagram has no values to alter |
 | `APauseOfAnyLengthMovesNoControllerAndLeavesNoStorm` is unchanged | **Weaker than its name.** Its limits on frames [fail at other phases](bugs/pause-triples-the-frames.md) |
+
+## The files that lost the most lines since 0.7.0, by a second reader
+
+A model that wrote none of these changes read each difference from e48a9027, and looked for what holds each removed case now.
+
+| File | Verdict |
+|---|---|
+| `released/upgrade_from_release.py`, deleted | Gone with its feature, an upgrade from 0.6.0 with a stop. `upgrade_cases.py` has its cases of files, deploys, stops, drains and faults for 0.7.0, and `test_released.py` opens what each release stored. **Narrower in one way:** no test runs a program of 0.6.0 that later releases refuse or narrow, on data that 0.6.0 wrote |
+| `spec/panels/panels.pml` | As strict. The model moved to `panel_starts.pml` with no change |
+| Seven modules of `tests/open` | Each of the 14 expected failures that left has a fix and a test that passes. Two demand something else than they did. A force whose event no other host fetched now says so, and can still lose the event with that disk. A removed instance leaves its action on only with consent |
+| `lab/verify/deadline_check.cpp` | The same for a plant whose periods stay. A gap that touches a change of period is judged by the longer of the two, so a late first scan of a shorter period can pass. No pace is judged across the change |
+| `mqtt/test_commands.py` | Gone with its feature, the parts of a command. `test_pulses.py` has a node's stop, its death and the slow task for presses. A loss of the broker in a press has no test, and the press no longer passes through the node |
+| `st/tool_meaning_test.cpp` | Stricter. The corners that were expected failures pass in `codesys_corner_test.cpp`, and the rest stay expected failures. A string's index reaches its closing zero, as recorded |
+| `deploy/test_lost_lines.py` | Gone with its feature, the return to files. The refusal that replaces it is tested with its remedy, and the wait for a revision moved to `test_stopped_seats.py` |
+| `package/under_systemd.py` | As strict. The lines moved to a base class |
+
+| A change made while CI was mended | Verdict of a model tester |
+|---|---|
+| Shared frames are judged at 20 and 100 ms, and rings of held links run under the rules of 0.7 | As strict, and narrower |
+| The mutants, the `Steward` fixture, the upgrade's cases under the scheduler, and two tests of Logix | As strict |

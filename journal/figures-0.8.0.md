@@ -51,3 +51,9 @@ On a noisy Intel Xeon, one run of that commit with 20 kills had 862 machine stop
 | Longest gap at 2 ms | 2.20, 1.99, 2.07 | 2.15, 2.66, 2.64 |
 | Trips | 172, 0, 85 | 33, 528, 71 |
 | Machine stops | 7, 2, 1 | 9, 117, 1 |
+
+One whole roll at stretch 5 ran on a shared Intel Xeon, with 30 hosts, for 583 s and 14.8 million scans. No value was wrong, but **2,494 couplers tripped,** with gaps of 6.65, 1.65 and 1.07 periods, 11 machine stops and 1,400 avoidable misses. In the largest episodes 30 or more lanes stood still together for 18 to 36 ms.
+
+## The rotary filler
+
+Three drills of `examples/rotary` with 20 kills had longest gaps of 1.04, 1.18 and 4.40 periods. The last had 1,398 machine stops and 5 trips. None had a following error.

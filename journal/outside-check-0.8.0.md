@@ -155,3 +155,7 @@ Findings that load may explain:
 - A host in a partitioned minority told of the loss of a controller that ran on the other side.
 
 Not checked: racks, witnesses, healing with no room, the default `heal_after`, the removal of a host that was healed away, and changes of `cores` or `address`.
+
+## The repeat on ff768755
+
+Nine of eleven runs passed, with 253 faults and 25,297 confirmed writes, of which none was lost. In seed 2899919 a panel's older write replaced another's confirmed setpoint, 1.09 s into a change of period. In seed 10256960 a capture lacked its cause after a partition.

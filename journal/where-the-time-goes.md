@@ -1,0 +1,40 @@
+# Where the time goes
+
+The main job is a deadline, so its time is the gap between two outputs, in periods. `bench/time_table.py` makes the rows below from a drill's recording and the lanes' own accounts.
+
+## At ff768755
+
+This is the reference plant with 30 hosts, 600 controllers and 9,000 couplers, for 120 s with 20 kills (seed 30101). It ran on one virtual Intel Xeon of 32 cores, beside editors and no compiler. All 237,913,761 outputs were right, and **28,436 couplers tripped.**
+
+| Phase | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| Gap at a primary's death, 2 ms, of 152 controllers | 1.0 | 1.14 | 1.33 | 1.64 | 1.75 |
+| The same at 10 ms, of 172 | 1.0 | 1.03 | 1.30 | 1.48 | 1.50 |
+| The same at 100 ms, of 97 | 1.0 | 1.03 | 1.04 | 1.05 | 1.05 |
+| Any gap at 2 ms, of 188 million, to the next tenth | 1.0 | 1.0 | 1.1 | 1.1 | **65.70** |
+| Any gap at 10 ms, of 47 million | 1.0 | 1.0 | 1.1 | 1.2 | **14.44** |
+| Any gap at 100 ms, of 2.8 million | 1.0 | 1.0 | 1.1 | 1.1 | **2.14** |
+| From an input to its output at 2 ms, near faults and misses | 0.5 | 0.99 | 1.02 | 1.10 | 2.99 |
+| Until a dead host's controllers have two standbys again | 3 ms | | | | 203 ms |
+
+The limit of a gap is one period, since a takeover needs 0.35 of a period and three round trips, and the lead of 0.5 hides both. An input cannot be newer than that lead. A fill's limit is 60 images of 64 KB at 10 Gbit/s.
+
+| The hosts' CPU | Cores | Limit | How the limit is counted |
+|---|---|---|---|
+| Computing the programs | 5.1 | 5.1 | The plant's own work |
+| Computing vplc's own code | 3.5 | 0.9 | 6 µs for a 2 ms scan, [from its instructions](scan-roofline.md), and the same share for the others |
+| Sending and receiving | 2.7 | 0.7 | The drill's `floor_us`: the same datagrams by bare system calls, in batches of 12 |
+| Captures, the API, events and the log | 1.3 | 0.4 | [The estimate](scan-roofline.md) for the disk and for waking |
+| Waiting for the next scan or datagram, by polling | 10.1 | | |
+| Waiting for the disk | 0.02 | | The machine's iowait, in a second run. It wrote 15 MB a second, and no scan waits for it |
+
+So the hosts work for 12.6 cores where 7.1 would do, which is 1.8 times the limit. The simulated field takes 6 more, and the checker 1.
+
+**The deaths are not the tail.** The last gap at a death is within twice the limit. The long gaps came when many lanes stood still together:
+
+- 83% of the misses at 2 ms are in three episodes, in which 60 to 90 lanes and all six threads of the field stalled, for up to 119 ms. That is the machine, and no copy was running.
+- The plant then makes it worse. The longest gap had a floor of 3.62 periods by the drill's count, 8,776 of 15,712 misses had one under 1.5, and there were 4,401 takeovers with no fault.
+- The other 40 episodes had 2 to 53 lanes stalled for 2 to 33 ms. 38 of all 43 came in the first 52 s, and the other five had 69 misses.
+- In a second run of 30 s, under a profiler, the hypervisor took 0.3% of the CPUs' time. This machine also hands freed memory back to its hypervisor, which is a suspect for the stalls.
+
+The hosts mostly wait, and the tail is in how they coordinate after a stall. So that comes first, then the wait before a claim, and the cost of a scan last.
