@@ -734,7 +734,7 @@ A model that wrote none of these changes read each difference from e48a9027, and
 
 | File | Verdict |
 |---|---|
-| `released/upgrade_from_release.py`, deleted | Gone with its feature, an upgrade from 0.6.0 with a stop. `upgrade_cases.py` has its cases of files, deploys, stops, drains and faults for 0.7.0, and `test_released.py` opens what each release stored. **Narrower in one way:** no test runs a program of 0.6.0 that later releases refuse or narrow, on data that 0.6.0 wrote |
+| The upgrade from the release before, deleted | Gone with its feature, an upgrade from 0.6.0 with a stop. `upgrade_cases.py` has its cases of files, deploys, stops, drains and faults for 0.7.0, and `test_released.py` opens what each release stored. **Narrower in one way:** no test runs a program of 0.6.0 that later releases refuse or narrow, on data that 0.6.0 wrote |
 | `spec/panels/panels.pml` | As strict. The model moved to `panel_starts.pml` with no change |
 | Seven modules of `tests/open` | Each of the 14 expected failures that left has a fix and a test that passes. Two demand something else than they did. A force whose event no other host fetched now says so, and can still lose the event with that disk. A removed instance leaves its action on only with consent |
 | `lab/verify/deadline_check.cpp` | The same for a plant whose periods stay. A gap that touches a change of period is judged by the longer of the two, so a late first scan of a shorter period can pass. No pace is judged across the change |
