@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sched.h>
 
+#include "base/address.hpp"
 #include "net/expiry.hpp"
 #include "net/netlink.hpp"
 #include "net/route.hpp"
@@ -60,13 +61,22 @@ auto renew_all(const std::vector<std::uint32_t>& addresses,
 std::optional<std::string> Filters::guard(std::uint32_t ip) {
   if (!kernel_) kernel_ = net::netlink::open();
   const std::optional<int> interface = net::interface_towards(kernel_, ip);
-  if (!interface) return std::nullopt;
-  if (!interfaces_.contains(*interface)) {
+  if (interface && !interfaces_.contains(*interface)) {
+    guarded_.erase(ip);
     if (std::string obstacle = enforce(*interface); !obstacle.empty()) return obstacle;
     interfaces_.insert(*interface);
   }
+  guarded_[ip] = interface.has_value();
+  if (!interface) return std::nullopt;
   renew_at_ = std::min(renew_at_, os::now() + kRenewEvery);
   return *lapse(ip);
+}
+
+std::optional<std::string> Filters::last_guard(std::uint32_t ip) {
+  const auto known = guarded_.find(ip);
+  // An address with no route yet looks like one of this machine's.
+  if (known == guarded_.end() || (!known->second && !is_loopback({ip}))) return guard(ip);
+  return known->second ? std::optional(*lapse(ip)) : std::nullopt;
 }
 
 std::shared_ptr<const std::string> Filters::lapse(std::uint32_t ip) {

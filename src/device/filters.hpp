@@ -21,6 +21,9 @@ class Filters {
   /// Nothing for an address of this machine, which has no cable and no ARP. Otherwise why the
   /// kernel would not drop late packets, which is empty if it does. Throws std::system_error.
   std::optional<std::string> guard(std::uint32_t ip);
+  /// The same as of the last call, if that found no obstacle. It spares a takeover a look at each
+  /// route.
+  std::optional<std::string> last_guard(std::uint32_t ip);
   /// It comes to say why, if the filter towards that address goes and cannot be put back.
   std::shared_ptr<const std::string> lapse(std::uint32_t ip);
   /// Has each renewal do this too, on another thread. It may throw std::system_error.
@@ -40,6 +43,8 @@ class Filters {
   /// A takeover asks for hundreds of routes.
   os::Descriptor kernel_;
   std::set<int> interfaces_;
+  /// By address: whether its way has the filter, or needs none.
+  std::map<std::uint32_t, bool> guarded_;
   std::set<std::uint32_t> hastened_;
   std::vector<std::function<void()>> settings_;
   /// By address.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "device/leisure.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::device {
@@ -14,7 +15,21 @@ struct Turn {
   /// As of its last step.
   Waits awaited{};
   bool is_taken = true;
+  bool has_leisure = false;
 };
+
+/// Gives the next step's leisure to the task that has waited longest, or wakes when there is some.
+void deal_leisure(std::vector<Turn>& turns, Leisure& leisure, Waits& waits) {
+  const auto first = std::ranges::min_element(
+      turns, {}, [](const Turn& turn) { return turn.awaited.leisure_since(); });
+  if (first == turns.end() || first->awaited.leisure_since() == kNever) return;
+  const Instant now = os::now();
+  const Instant next = leisure.next(first->awaited.leisure_since(), waits.due(), now);
+  waits.until(next);
+  if (next > now) return;
+  leisure.take(now);
+  first->is_taken = first->has_leisure = true;
+}
 
 }  // namespace
 
@@ -35,6 +50,7 @@ void Loop::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { ring(); });
   Drivers drivers;
   Waits waits;
+  Leisure leisure;
   for (std::vector<Turn> turns;;) {
     const bool is_stopping = stop.stop_requested();
     if (has_added_.exchange(false)) {
@@ -44,6 +60,7 @@ void Loop::run(const std::stop_token& stop) {
     }
     for (Turn& turn : turns) {
       turn.is_taken = turn.task->take_turn() || turn.is_taken || waits.has_met(turn.awaited);
+      waits.ration(std::exchange(turn.has_leisure, false));
       if (turn.is_taken && !turn.task->step(drivers, waits, os::now())) turn.task.reset();
     }
     drivers.flush();
@@ -58,6 +75,7 @@ void Loop::run(const std::stop_token& stop) {
       waits.add(turn.awaited);
     }
     waits.until(drivers.filters().renew(waits.woke_at()));
+    deal_leisure(turns, leisure, waits);
     waits.add(bell_.get(), POLLIN);
     waits.wait();
     eventfd_t rings = 0;

@@ -8,6 +8,7 @@ namespace vplc::device {
 
 void Waits::wait() {
   const Instant now = os::now();
+  until(leisure_since_);
   const timespec limit = os::to_timespec(std::max(due_, now) - now);
   ppoll(watched_.data(), watched_.size(), due_ == kNever ? nullptr : &limit, nullptr);
   woke_at_ = os::now();
@@ -27,7 +28,7 @@ void Waits::add(const Waits& others) {
 
 void Waits::forget() {
   watched_.clear();
-  due_ = early_ = kNever;
+  due_ = early_ = leisure_since_ = kNever;
 }
 
 bool Waits::is_ready(int descriptor) const {

@@ -57,7 +57,8 @@ TEST_F(Generate, StockDevicesTakeTheCouplersPlacesEachAtAnAddressOfItsOwn) {
     for (std::size_t index = 0; index < usual.controllers.size(); ++index) {
       const Controller& was = usual.controllers[index];
       const Controller& controller = plant.controllers.at(index);
-      EXPECT_THAT(controller.seats, testing::ElementsAreArray(was.seats.data(), 3));
+      EXPECT_FALSE(controller.pinned);
+      EXPECT_EQ(controller.seats.size(), 4U);
       EXPECT_EQ(controller.model.kind, was.model.kind);
       ASSERT_TRUE(controller.io.is_direct());
       ASSERT_EQ(controller.io.devices.size(), was.io.couplers.size());

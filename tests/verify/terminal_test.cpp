@@ -161,7 +161,15 @@ TEST_F(Terminals, AnOutputThatNoScanGaveIsWrong) {
               HasSubstr("c0 took 63, which no scan gave it. The reference has 05"));
 }
 
-TEST_F(Terminals, SoIsOneThatComesBeforeItsScan) {
+TEST_F(Terminals, UnlessTheHostsRecordLacksAScan) {
+  ++scan_.cycle;
+  take(0, ++count_);
+  const Report report = finish();
+  EXPECT_THAT(violations_in(report), IsEmpty()) << to_text(report);
+  EXPECT_EQ(report.verdict(), Verdict::not_shown);
+}
+
+TEST_F(Terminals, AnOutputThatComesBeforeItsScanIsWrong) {
   take(0, count_ + 1);
   expect_only("wrong_output");
 }

@@ -67,6 +67,7 @@ void Driver::await(device::Waits& waits) const {
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
   proof_.await(waits);
+  if (!link_ && inherited_.own_ip == 0) return waits.at_leisure(paused_until_);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
 }
@@ -86,7 +87,7 @@ void Driver::step(device::Waits& waits, Instant now) {
 void Driver::work(device::Waits& waits, Instant now) {
   if (session_) {
     follow_session(waits, now);
-  } else if (!link_ && now >= paused_until_) {
+  } else if (!link_ && now >= paused_until_ && (inherited_.own_ip != 0 || waits.take_leisure())) {
     begin(waits, now);
   }
   if (!link_) return;
@@ -111,7 +112,8 @@ void Driver::work(device::Waits& waits, Instant now) {
 
 void Driver::begin(device::Waits& waits, Instant now) {
   silent_since_ = std::min(silent_since_, now);
-  const std::optional<std::string> obstacle = filters_.guard(adapter_.ip);
+  const std::optional<std::string> obstacle =
+      inherited_.own_ip != 0 ? filters_.last_guard(adapter_.ip) : filters_.guard(adapter_.ip);
   if (obstacle && !obstacle->empty()) throw std::runtime_error(*obstacle);
   is_filtered_ = obstacle.has_value();
   Station* const known =

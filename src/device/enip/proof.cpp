@@ -73,7 +73,8 @@ bool Proof::note_inputs(Instant after) {
 }
 
 void Proof::await(device::Waits& waits) const {
-  waits.until(std::min(ask_at_, give_up_at_));
+  connection_ ? waits.until(ask_at_) : waits.at_leisure(ask_at_);
+  waits.until(give_up_at_);
   if (give_up_at_ != kNever) waits.add(connection_->descriptor(), has_asked_ ? POLLIN : POLLOUT);
 }
 
@@ -85,6 +86,7 @@ void Proof::step(device::Waits& waits, Instant now) try {
 
 void Proof::ask(device::Waits& waits, Instant now) {
   if (now >= ask_at_) {
+    if (!connection_ && !waits.take_leisure()) return;
     if (!connection_) connection_.emplace(filters_, adapter_);
     ask_at_ = kNever;
     give_up_at_ = now + kPatience;

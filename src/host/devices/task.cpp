@@ -11,8 +11,6 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
-/// Each takes tens of microseconds, for which the thread's other controllers wait.
-constexpr int kTestsPerStep = 2;
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -25,7 +23,7 @@ void DeviceTask::await(device::Waits& waits) const {
   steward_.await(waits);
   if (const Instant next = orders.value().next_due(); stepped_at_ < next) waits.until(next);
   knocks_.await(waits);
-  if (untested_ != 0) waits.until(stepped_at_);
+  if (untested_ != 0) waits.at_leisure(tested_at_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
@@ -82,8 +80,25 @@ void DeviceTask::follow_names() {
   }
 }
 
+void DeviceTask::excuse_stragglers() {
+  const replica::PortOrders& wanted = orders.value();
+  if (!wanted.has_only_adapters) return;
+  const auto rpi_of = [&](std::size_t device) { return wanted.io->device_of(device)->poll; };
+  const auto owes = [](Instant since) { return since != kNever && since != Instant::min(); };
+  Instant heard_at = Instant::min();
+  for (const std::size_t device : Bits(wanted.served)) {
+    if (const Instant since = report_.silent_since[device]; owes(since))
+      heard_at = std::max(heard_at, since - rpi_of(device));
+  }
+  for (const std::size_t device : Bits(wanted.served)) {
+    Instant& since = report_.silent_since[device];
+    if (owes(since) && since < heard_at) since += rpi_of(device);
+  }
+}
+
 void DeviceTask::judge_silences(Instant looked_at) {
   silence_judged_at_ = kNever;
+  excuse_stragglers();
   for (const std::size_t device : Bits(orders.value().served)) {
     Instant& since = report_.silent_since[device];
     if (since == kNever) continue;
@@ -217,30 +232,28 @@ void DeviceTask::begin_test(Instant now) {
   is_testing_ = true;
   tested_at_ = now;
   least_test_ = orders.value().least_test();
-  widen_test(now);
+  test_judged_at_ = untested_ != 0 ? kNever : now + least_test_;
 }
 
 void DeviceTask::widen_test(Instant now) {
-  for (int count = 0; count < kTestsPerStep && untested_ != 0; ++count) {
-    const std::size_t device = *Bits(untested_);
-    untested_ &= ~only(device);
-    Ways& ways = ways_to(device);
-    if (!prepare(device, now)) {
-      ways.fail(now);
-      continue;
-    }
+  const std::size_t device = *Bits(untested_);
+  untested_ &= ~only(device);
+  Ways& ways = ways_to(device);
+  if (prepare(device, now)) {
     bool is_begun = false;
     for (const std::size_t other : Bits(tested_)) is_begun = is_begun || ways_[other] == &ways;
     if (!is_begun) ways.begin_test(drivers_->filters(), now);
     tested_ |= only(device);
     least_test_ = std::max(least_test_, ways.patience());
+  } else {
+    ways.fail(now);
   }
   test_judged_at_ = untested_ != 0 ? kNever : os::now() + least_test_;
 }
 
 void DeviceTask::follow_test(device::Waits& waits, Instant now) {
   if (!is_testing_) return;
-  if (untested_ != 0) widen_test(now);
+  if (untested_ != 0 && waits.take_leisure()) widen_test(now);
   // A thread that is behind has yet to look at its sockets.
   if (waits.woke_at() >= test_judged_at_) {
     test_judged_at_ = kNever;

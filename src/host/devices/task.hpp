@@ -48,6 +48,8 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// An answer that waits for this thread is no silence. Tests would only put it further behind.
   /// Nor is a request that waits in this machine.
   void judge_silences(Instant looked_at);
+  /// One packet may be late or lost while other adapters are heard, since this host's cable works.
+  void excuse_stragglers();
   /// A deploy may have renamed the devices of the alarms.
   void follow_names();
   void follow_addresses(bool has_news, Instant now);
@@ -58,7 +60,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   [[nodiscard]] bool would_get_no_inputs(std::size_t device) const;
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
-  /// Begins it for the next few devices.
+  /// Begins it for the next device.
   void widen_test(Instant now);
   void note_failed_way(std::size_t device, Instant now);
   void follow_test(device::Waits& waits, Instant now);

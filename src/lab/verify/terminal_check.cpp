@@ -87,6 +87,8 @@ void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterato
   ++case_.counts.outputs_checked;
   if (newest.base() == begin) {
     if (is_safe) return event.offset == 0 ? went_safe(event, end) : void();
+    // The scan that gave it may be in the hole.
+    if (case_.has_hole || case_.run.hosts_lost_events) return void(++case_.counts.doubts);
     const ByteView expected = end != begin ? outputs_in(*std::prev(end), event) : map.safe_outputs;
     return case_.found(Violation::wrong_output,
                        "{} took {:02x}, which no scan gave it. The reference has {:02x}", map.name,

@@ -163,10 +163,6 @@ class Writer {
     if (options_.standbys > 0 && options_.hosts < StockIo::kHosts)
       throw InputError("stock devices need --hosts 3 or more, or --standbys 0");
     stock_.emplace(options_.io, loopback_network(folder));
-    // Each controller keeps the hosts that it would have with couplers.
-    GenerateOptions usual = options_;
-    usual.io = IoKind::couplers;
-    placed_ = load_text(folder / "plant.toml", Writer(folder, usual).write(), every_controller);
     options_.standbys = std::min(options_.standbys, 1U);
   }
 
@@ -191,7 +187,7 @@ class Writer {
         controller.scan_bytes);
     if (options_.standbys != kDefaultStandbys) add("standbys = {}\n", options_.standbys);
     if (stock_) {
-      text_ += stock_->keys_of(placed_, placed_.controllers[index]);
+      text_ += stock_->keys_of(controller);
     } else {
       add("field = \"field{}\"\n", index % fields_ + 1);
     }
@@ -243,8 +239,6 @@ class Writer {
   std::vector<DrawnController> controllers_;
   std::optional<InterlockedLines> lines_;
   std::optional<StockIo> stock_;
-  /// With stock devices: the same plant with couplers.
-  Plant placed_;
   std::size_t fields_ = 0;
   std::map<std::string, std::uint32_t> next_ports_;
   std::string text_;

@@ -39,13 +39,8 @@ std::string StockIo::next_ip() {
   return format_ip(last_ip_);
 }
 
-std::string StockIo::keys_of(const Plant& plant, const Controller& placed) const {
-  std::vector<std::string> hosts;
-  for (const std::uint32_t host : placed.seats) {
-    if (hosts.size() < kHosts) hosts.push_back(fmt::format("\"{}\"", plant.hosts[host].name));
-  }
-  return fmt::format("hosts = [{}]\nwatchdog = \"{}\"\n", fmt::join(hosts, ", "),
-                     format_duration(watchdog_at(placed.period)));
+std::string StockIo::keys_of(const DrawnController& controller) const {
+  return fmt::format("watchdog = \"{}\"\n", format_duration(watchdog_at(controller.period)));
 }
 
 std::string StockIo::tables_of(const DrawnController& controller) {

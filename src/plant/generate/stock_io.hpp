@@ -14,8 +14,7 @@ class StockIo {
   /// The addresses follow the /24 at `network`.
   StockIo(IoKind kind, std::uint32_t network) : kind_(kind), last_ip_(network + 255) {}
 
-  /// Its `hosts` and `watchdog`. `placed` is the controller in a plant that has couplers.
-  [[nodiscard]] std::string keys_of(const Plant& plant, const Controller& placed) const;
+  [[nodiscard]] std::string keys_of(const DrawnController& controller) const;
   std::string tables_of(const DrawnController& controller);
 
  private:

@@ -485,7 +485,7 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   // it. An adapter needs no time to answer, so its outputs leave later.
   const Duration lead = std::min(timing.lead, timing.period / 2);
   const Instant usual =
-      next_scan - timing.period + (orders_.has_only_adapters ? lead * 13 / 10 : lead);
+      next_scan - timing.period + (orders_.has_only_adapters ? lead * 7 / 5 : lead);
   orders_.due = std::max({now, lease_.writes_from(), is_first || ledger.halted() ? now : usual});
   // In a handover that is on time, earlier outputs would only lengthen the next gap.
   const bool is_overdue = paths.cut_off() != 0 || now > next_scan - timing.period * 3 / 4;

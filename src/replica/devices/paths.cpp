@@ -21,6 +21,20 @@ constexpr std::size_t kProofs = 100;
 /// The units of a gateway share theirs.
 constexpr std::size_t kMostProofsOfATest = 8;
 constexpr Duration kBetweenTestsOfProof = 15ms;
+/// An urgent round tests so many silent adapters, and as many others. If it tested all, every stall
+/// would bring a storm of connections, and that the next stall. See journal/stock-plant.md.
+constexpr std::size_t kSample = 2;
+
+/// At most so many of them, from the number `first` on and round.
+CouplerSet some_of(const CouplerSet& devices, std::size_t count, std::size_t first) {
+  CouplerSet some = 0;
+  for (const CouplerSet& part : {devices & ~all_below(first), devices & all_below(first)}) {
+    for (const std::size_t device : Bits(part)) {
+      if (count_bits(some) < count) some |= only(device);
+    }
+  }
+  return some;
+}
 
 }  // namespace
 
@@ -50,7 +64,7 @@ CouplerSet DevicePaths::silent_for(Duration time, Instant now) {
 CouplerSet DevicePaths::dark(Instant now) {
   if (doubted_ == 0) return 0;
   CouplerSet devices = 0;
-  for (const std::size_t device : Bits(doubted_ & silent_for(kLongestTest, now) & ~reached())) {
+  for (const std::size_t device : Bits(doubted_ & asked_ & silent_for(kLongestTest, now) & ~reached())) {
     if (reached_at_[device] < port_.paths().silent_since[device]) devices |= only(device);
   }
   return devices;
@@ -71,7 +85,8 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
     is_urgent = true;
     rounds = std::min<std::size_t>(rounds + 1, kSilences.size() - 1);
   }
-  if (now >= routine_at_) {
+  const bool is_routine = now >= routine_at_;
+  if (is_routine) {
     routine_at_ = now + kRoutine;
     urgent_rounds_ = {};
   } else if (!is_urgent) {
@@ -84,6 +99,7 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   }
   doubted_ = silent;
   ticket_ = context_.services.draw();
+  choose_devices(is_routine);
   orders_.vouched = 0;
   orders_.vouched_from = asked_at_ = now;
   counts_ = {};
@@ -93,16 +109,29 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   proofs_ = 0;
   prove_at_ = kNever;
   // The first shows the port how long a connection usually takes.
-  test(orders_.test == 0 ? devices_ : doubted_);
+  test(orders_.test == 0 ? devices_ : doubted_ & asked_);
   ask();
+}
+
+void DevicePaths::choose_devices(bool is_routine) {
+  const std::size_t first = ticket_ % std::max<std::size_t>(width_of(devices_), 1);
+  asked_ = devices_ | doubted_;
+  // Each Modbus device may have a second address to change to, or a reboot to rule out.
+  if (!is_routine && orders_.has_only_adapters) {
+    asked_ = some_of(doubted_, kSample, first) | some_of(devices_ & ~doubted_, kSample, first) |
+             (missed_ & devices_);
+  }
+  const CouplerSet sound = asked_ & devices_ & ~doubted_;
+  to_prove_ = some_of(sound, kMostProofsOfATest, first) | (missed_ & sound);
+  if (is_routine) missed_ = 0;
 }
 
 void DevicePaths::ask() {
   const std::uint64_t named =
       suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
-    context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question, devices_,
-                                       named | (suspects() & bit(seat)), devices_ & ~doubted_, true,
+    context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question, asked_ & devices_,
+                                       named | (suspects() & bit(seat)), to_prove_, true,
                                        port_.paths().answers_knocks});
   }
 }
@@ -138,8 +167,9 @@ void DevicePaths::insist(Instant now) {
   if (ask_at_ == kNever) return;
   ask();
   // A device that suits the period has answered by then.
-  const CouplerSet overdue = doubted_ & silent_for(period * 2 / 3, now);
-  if (overdue != 0 && (doubted_ & ~reached()) == 0 && retests_left_-- > 0) test(doubted_);
+  const CouplerSet tested = doubted_ & asked_;
+  const CouplerSet overdue = tested & silent_for(period * 2 / 3, now);
+  if (overdue != 0 && (tested & ~reached()) == 0 && retests_left_-- > 0) test(tested);
 }
 
 void DevicePaths::poll(Instant now) {
@@ -153,6 +183,9 @@ void DevicePaths::poll(Instant now) {
 
 void DevicePaths::follow_test(Instant now) {
   const CouplerSet devices = reached();
+  // Its connections may wait for their turns.
+  if (const PathReport& report = port_.paths(); report.test == orders_.test && !report.has_waited)
+    tested_for_ = std::min(tested_for_, kLongestTest / 4);
   const bool is_last = devices == orders_.tested || tested_for_ >= kLongestTest;
   // A stall of this host is no time that the test has had.
   look_at_ = is_last ? kNever : now + tested_for_;
@@ -176,13 +209,16 @@ void DevicePaths::prove(const CouplerSet& devices, Instant now) {
 
 void DevicePaths::take(const wire::Paths& answer) {
   if (answer.ticket != ticket_ || answer.seat == context_.spec.seat) return;
-  counts_[answer.seat] = std::max(counts_[answer.seat], count_bits(answer.devices & devices_));
+  counts_[answer.seat] = std::max(counts_[answer.seat], count_bits(answer.devices & devices_ & asked_));
   for (const std::size_t device : Bits(answer.devices & doubted_)) reached_at_[device] = asked_at_;
   if (const CouplerSet news = answer.devices & doubted_ & ~orders_.vouched; news != 0) {
     orders_.vouched |= news;
     port_.order(orders_);
   }
-  if (answer.step != Step::so_far) concluded_ |= bit(answer.seat);
+  if (answer.step != Step::so_far) {
+    concluded_ |= bit(answer.seat);
+    missed_ |= asked_ & devices_ & ~answer.devices & ~doubted_;
+  }
   if (answer.step == Step::proven) {
     suspects_ &= ~bit(answer.seat);
     ousted_ &= ~bit(answer.seat);
@@ -192,14 +228,15 @@ void DevicePaths::take(const wire::Paths& answer) {
 
 void DevicePaths::judge() {
   // A device that is only slow takes this host's connection too.
-  const CouplerSet silent = devices_ & doubted_ & silent_for({}, asked_at_);
+  const CouplerSet compared = devices_ & asked_;
+  const CouplerSet silent = compared & doubted_ & silent_for({}, asked_at_);
   for (const std::size_t device : Bits(reached())) reached_at_[device] = asked_at_;
   const PathReport& report = port_.paths();
   const CouplerSet lost =
       report.test == orders_.test && report.has_waited ? silent & ~report.reached : 0;
-  const std::size_t own = count_bits(devices_ & ~lost);
+  const std::size_t own = count_bits(compared & ~lost);
   // One that is out of service may be asked nothing, so it is no measure for the other seats.
-  counts_[context_.spec.seat] = count_bits(devices_ & valid_ & ~lost);
+  counts_[context_.spec.seat] = count_bits(compared & valid_ & ~lost);
   // If the loss is at the device's end, each further swap only adds to it.
   const bool is_cut = (lost & silent_for(context_.timing.period, context_.now())) != 0;
   better_ = 0;

@@ -43,6 +43,8 @@ class DevicePaths {
   [[nodiscard]] CouplerSet reached();
   /// Those that have owed an answer for so long.
   [[nodiscard]] CouplerSet silent_for(Duration time, Instant now);
+  /// For the round that begins.
+  void choose_devices(bool is_routine);
   void ask();
   void insist(Instant now);
   void follow_test(Instant now);
@@ -59,6 +61,11 @@ class DevicePaths {
   // As the primary.
   CouplerSet devices_ = 0;
   CouplerSet valid_ = 0;
+  /// The seats are compared by these in this round, and a suspect proves itself by the second.
+  CouplerSet asked_ = 0;
+  CouplerSet to_prove_ = 0;
+  /// Sound ones that some seat has not reached since the last routine round began.
+  CouplerSet missed_ = 0;
   /// By device, when the last round began in which any seat has reached it.
   std::array<Instant, kMaxDirectDevices> reached_at_{};
   std::uint32_t ticket_ = 0;
