@@ -72,6 +72,8 @@ ByteView TerminalCheck::outputs_in(const PastScan& scan, const Event& event) con
 }
 
 void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterator& end) {
+  // Outputs are matched by value, and the scan that gave these may be in the hole.
+  if (case_.has_hole) return void(++case_.counts.doubts);
   const CouplerMap& map = case_.coupler(event.device);
   const auto gave_it = [&](const PastScan& scan) {
     return scan.ran && has_bit(scan.couplers, event.device) &&
@@ -87,8 +89,6 @@ void TerminalCheck::judge_outputs(const Event& event, const Scans::const_iterato
   ++case_.counts.outputs_checked;
   if (newest.base() == begin) {
     if (is_safe) return event.offset == 0 ? went_safe(event, end) : void();
-    // The scan that gave it may be in the hole.
-    if (case_.has_hole || case_.run.hosts_lost_events) return void(++case_.counts.doubts);
     const ByteView expected = end != begin ? outputs_in(*std::prev(end), event) : map.safe_outputs;
     return case_.found(Violation::wrong_output,
                        "{} took {:02x}, which no scan gave it. The reference has {:02x}", map.name,
