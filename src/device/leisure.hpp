@@ -1,6 +1,6 @@
-// To open a TCP connection takes as long as ten cyclic frames, and a host may want hundreds at once.
-// So a thread opens them one at a time, in the gaps between its frames, and at a bounded rate. See
-// journal/stock-plant.md.
+// To open a TCP connection takes as long as ten cyclic frames, and a host may want hundreds at
+// once. So a thread opens them one at a time, in the gaps between its frames, and at a bounded
+// rate. See journal/stock-plant.md.
 #pragma once
 
 #include <algorithm>

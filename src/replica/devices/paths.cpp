@@ -64,7 +64,8 @@ CouplerSet DevicePaths::silent_for(Duration time, Instant now) {
 CouplerSet DevicePaths::dark(Instant now) {
   if (doubted_ == 0) return 0;
   CouplerSet devices = 0;
-  for (const std::size_t device : Bits(doubted_ & asked_ & silent_for(kLongestTest, now) & ~reached())) {
+  for (const std::size_t device :
+       Bits(doubted_ & asked_ & silent_for(kLongestTest, now) & ~reached())) {
     if (reached_at_[device] < port_.paths().silent_since[device]) devices |= only(device);
   }
   return devices;
@@ -130,9 +131,9 @@ void DevicePaths::ask() {
   const std::uint64_t named =
       suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
-    context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question, asked_ & devices_,
-                                       named | (suspects() & bit(seat)), to_prove_, true,
-                                       port_.paths().answers_knocks});
+    context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question,
+                                       asked_ & devices_, named | (suspects() & bit(seat)),
+                                       to_prove_, true, port_.paths().answers_knocks});
   }
 }
 
@@ -209,7 +210,8 @@ void DevicePaths::prove(const CouplerSet& devices, Instant now) {
 
 void DevicePaths::take(const wire::Paths& answer) {
   if (answer.ticket != ticket_ || answer.seat == context_.spec.seat) return;
-  counts_[answer.seat] = std::max(counts_[answer.seat], count_bits(answer.devices & devices_ & asked_));
+  counts_[answer.seat] =
+      std::max(counts_[answer.seat], count_bits(answer.devices & devices_ & asked_));
   for (const std::size_t device : Bits(answer.devices & doubted_)) reached_at_[device] = asked_at_;
   if (const CouplerSet news = answer.devices & doubted_ & ~orders_.vouched; news != 0) {
     orders_.vouched |= news;
