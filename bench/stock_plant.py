@@ -28,6 +28,12 @@ def children_of(pid: int) -> list[int]:
     return [int(child) for each in lists for child in each.read_text().split()]
 
 
+def connections_taken(pid: int) -> int:
+    """In its network namespace."""
+    names, values = re.findall(r"(?m)^Tcp: (.*)", Path(f"/proc/{pid}/net/snmp").read_text())
+    return int(dict(zip(names.split(), values.split()))["PassiveOpens"])
+
+
 def sample(drill: int) -> dict[int, Counts]:
     """By process, so that one which ends takes nothing away."""
     counts: dict[int, Counts] = collections.defaultdict(collections.Counter)
@@ -39,8 +45,7 @@ def sample(drill: int) -> dict[int, Counts]:
                 running, _, turns = map(int, (thread / "schedstat").read_text().split())
                 counts[pid].update({kind: running, f"{kind} wakes": turns})
             if "cabinet" in counts[pid]:
-                names, values = re.findall(r"(?m)^Tcp: (.*)", Path(f"/proc/{pid}/net/snmp").read_text())
-                counts[pid]["connections"] = int(dict(zip(names.split(), values.split()))["PassiveOpens"])
+                counts[pid]["connections"] = connections_taken(pid)
     return counts
 
 
@@ -54,10 +59,11 @@ def trace(drill: subprocess.Popen[bytes], every: float) -> None:
         with contextlib.suppress(OSError):
             after, now = sample(drill.pid), time.monotonic()
             spent = sum((after[pid] - before.get(pid, Counts()) for pid in after), Counts())
-            rates = {name: count / (now - then) for name, count in spent.items()}
-            cores = (f"{kind} {rates.get(kind, 0) / 1e9:.2f}" for kind in (*KINDS, "other", "drill"))
-            print(f"{now - began:5.0f} s: {', '.join(cores)} cores; {rates.get('device wakes', 0):.0f} "
-                  f"wakes of device threads, {rates.get('connections', 0):.0f} connections", flush=True)
+            rate = collections.defaultdict(float, {key: spent[key] / (now - then) for key in spent})
+            cores = ", ".join(f"{kind} {rate[kind] / 1e9:.2f}"
+                              for kind in (*KINDS, "other", "drill"))
+            print(f"{now - began:5.0f} s: {cores} cores; {rate['device wakes']:.0f} wakes of "
+                  f"device threads, {rate['connections']:.0f} connections", flush=True)
             before, then = after, now
 
 
