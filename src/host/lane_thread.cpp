@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "host/lane_heap.hpp"
 #include "os/memory.hpp"
 #include "record/write_batch.hpp"
 
@@ -17,22 +18,6 @@ constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(3);
 constexpr int kStallsPerPeriod = 4;
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
 constexpr int kMaxReads = 32;
-constexpr Duration kPeriodWithTimeForFaults = std::chrono::milliseconds(50);
-/// A copy takes a little less than this many times its image.
-constexpr std::size_t kHeapPerImageByte = 5;
-
-/// The memory to have ready for the copies that the lane is likely to be given, and any one more.
-std::size_t heap_for_copies(const std::vector<replica::Spec>& specs) {
-  std::size_t likely = 0;
-  std::size_t largest = 0;
-  for (const replica::Spec& spec : specs) {
-    // The usual copies, and the first spare, which stands for whichever gets a copy at a death.
-    const auto usual = std::ranges::count_if(spec.seats, &replica::SeatPlace::usual);
-    if (spec.seats[spec.seat].rank <= usual) likely += spec.initial_image->size();
-    largest = std::max(largest, spec.initial_image->size());
-  }
-  return kHeapPerImageByte * (largest + likely);
-}
 
 }  // namespace
 
@@ -65,10 +50,10 @@ void LaneThread::stop() {
 
 os::Shortfalls LaneThread::prepare() {
   // On this thread, whose heap is its own, and before it has a priority that could delay others.
-  const bool hurried = std::ranges::any_of(setup_.specs, [](const replica::Spec& spec) {
-    return spec.period < kPeriodWithTimeForFaults;
-  });
+  const bool hurried = std::ranges::any_of(setup_.specs, is_hurried);
   const std::size_t heap_bytes = heap_for_copies(setup_.specs);
+  // The lane's own buffers are then in touched memory too.
+  if (hurried) os::prefault(heap_bytes);
   setup_.config.spins = setup_.poll;
   lane_.emplace(setup_.config, static_cast<Platform&>(*this), recorder_ ? &*recorder_ : nullptr);
   watch_.emplace(network_, lane_->door());

@@ -1,0 +1,41 @@
+#include "host/lane_heap.hpp"
+
+#include <malloc.h>
+
+#include "host/lane_case.hpp"
+#include "replica/roles/copy.hpp"
+
+namespace vplc::host {
+namespace {
+
+using LaneHeap = plant::Scratch;
+
+std::size_t heap_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+TEST_F(LaneHeap, HasRoomForACopyAtEverySeatEvenOfTheLastSpare) {
+  const plant::Plant plant = generated({.hosts = 6, .controllers = "2ms=12"});
+  const std::vector<plant::Loaded> programs = plant::load_programs(plant, plant.all_controllers());
+  IdlePlatform platform;
+  replica::Services services({}, platform, nullptr);
+  std::vector<replica::Spec> specs;
+  std::size_t needed = 0;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const plant::Controller& controller = plant.controllers[index];
+    const wire::SeatIndex last = controller.seat_of(controller.seats.back()).value_or(0);
+    specs.push_back(make_spec(plant, index, last, programs[index], {}));
+    replica::Context context(specs.back(), services);
+    replica::Storage storage(context, {});
+    const std::size_t before = heap_in_use();
+    const auto copy = std::make_unique<replica::Copy>(context, storage);
+    needed += heap_in_use() - before;
+  }
+  if (needed == 0) GTEST_SKIP() << "a sanitizer has replaced the heap";
+  EXPECT_GE(heap_for_copies(specs), needed);
+  EXPECT_LT(heap_for_copies(specs), needed * 3 / 2);
+}
+
+}  // namespace
+}  // namespace vplc::host
