@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/number.hpp"
-#include "cli/command.hpp"
+#include "cli/program_options.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -16,8 +16,7 @@ std::vector<std::string> files;
 std::string inputs;
 std::string expected;
 std::string tolerance;
-std::map<std::string, std::string> settings{{"addresses", "bytes"}};
-st::CompileOptions options{.mark_writes = false, .runs_blocks = true};
+ProgramOptions program_options;
 st::OfflineRun offline;
 
 st::Tolerance read_tolerance() {
@@ -33,14 +32,7 @@ st::Tolerance read_tolerance() {
 int run() {
   if (inputs.empty() ? offline.scans == 0 && expected.empty() : offline.scans != 0)
     throw InputError("give either --inputs FILE, with a row for each scan, or --scans N");
-  if (options.period <= Duration::zero()) throw InputError("--period must be more than 0");
-  for (const auto& [setting, word] : settings) {
-    try {
-      if (!word.empty()) options.dialect.choose(setting, word);
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("--{} {}", setting, error.what()));
-    }
-  }
+  const st::CompileOptions options = program_options.read();
   if (!tolerance.empty()) offline.tolerance = read_tolerance();
   offline.period = options.period;
   offline.inputs = inputs;
@@ -55,23 +47,16 @@ int run() {
 const Registration kRun({
     "run",
     "Run one program offline, and print its outputs as CSV",
-    {{"FILE", &files, "Structured Text, TwinCAT, PLCopen or L5X files, or their folders", true},
-     {"--period", &options.period, "Time from one scan to the next"},
-     {"--inputs", &inputs, "CSV with a row for each scan, whose header names input variables"},
-     {"--expect", &expected, "CSV of the right results. The first that differs ends the run"},
-     {"--tolerance", &tolerance, "How far a real may be from the expected one, as 0.001 or 0.1%"},
-     {"--scans", &offline.scans, "Run this many scans with no inputs"},
-     {"--clock", &offline.clock, "The date and time of the first scan"},
-     {"--watch", &offline.watched, "Print this variable too"},
-     {"--program", &options.program_name,
-      "Which PROGRAM or FUNCTION_BLOCK to run, if there are several"},
-     {"--addresses", &settings["addresses"], "What the 3 of %QW3 counts: bytes, words, or openplc"},
-     {"--tool", &settings["tool"],
-      "Whose meanings plain text has: codesys, twincat, openplc, beremiz or standard"},
-     {"--order", &settings["order"], "How the rungs of a plc.xml run: by file, or by position"},
-     {"--strings", &settings["strings"],
-      "How CODESYS or TwinCAT stores text: windows-1252 or utf-8"},
-     {"--step-budget", &options.step_budget, "Loop rounds that one scan may take"}},
+    program_options.after(
+        {{"FILE", &files, "Structured Text, TwinCAT, PLCopen or L5X files, or their folders", true},
+         {"--period", &program_options.given.period, "Time from one scan to the next"},
+         {"--inputs", &inputs, "CSV with a row for each scan, whose header names input variables"},
+         {"--expect", &expected, "CSV of the right results. The first that differs ends the run"},
+         {"--tolerance", &tolerance,
+          "How far a real may be from the expected one, as 0.001 or 0.1%"},
+         {"--scans", &offline.scans, "Run this many scans with no inputs"},
+         {"--clock", &offline.clock, "The date and time of the first scan"},
+         {"--watch", &offline.watched, "Print this variable too"}}),
     run,
 });
 

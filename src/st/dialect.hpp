@@ -32,6 +32,8 @@ struct Dialect {
   Tool tool = Tool::unknown;
   Order order = Order::unstated;
   Strings strings = Strings::unstated;
+  /// The tasks of a Logix export that another controller runs.
+  std::vector<std::string> left_out;
 
   /// Takes the setting `addresses`, `tool`, `order` or `strings`, as a description or an option
   /// words it. Throws InputError, which lists the choices.

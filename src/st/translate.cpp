@@ -6,6 +6,7 @@
 #include "st/emit/task_inputs.hpp"
 #include "st/front/excerpt.hpp"
 #include "st/front/folders.hpp"
+#include "st/front/stand_ins.hpp"
 #include "st/front/text/parser.hpp"
 #include "st/image/lasting_in_outs.hpp"
 #include "st/image/late_sources.hpp"
@@ -14,17 +15,43 @@
 #include "st/library/motion.hpp"
 #include "st/limits.hpp"
 #include "st/study.hpp"
+#include "st/survey/translation.hpp"
 
 namespace vplc::st {
 
 namespace {
 
-/// Gives nothing if it has added to `needs`. With a `student`, it emits no code.
-std::optional<Translation> translate_with(std::vector<Source> sources,
+std::vector<Source> with_library(std::vector<Source> sources) {
+  sources.push_back({"standard library", ""});
+  return sources;
+}
+
+/// Runs `check` as far as it gets, and leaves only the project's own statements counted.
+void check_in_survey(const std::vector<Source>& sources, const StandIns& stand_ins,
+                     syntax::Tree& user, Findings& findings, const std::function<void()>& check) {
+  // The reader of an export has checked and counted its rungs. The checker sees only the code that
+  // was made of them, which is worth its time only if that is to run.
+  const bool is_export = logix::is_export(sources[0].text);
+  const std::set<Position> rungs = findings.counted();
+  if (is_export && findings.has_errors()) {
+    for (syntax::Pou& pou : user.pous) pou.body = {};
+  }
+  try {
+    check();
+  } catch (const Findings::End&) {
+    VPLC_INVARIANT(findings.has_errors());
+  }
+  findings.keep_statements_if([&](Position position) {
+    if (is_export) return rungs.contains(position);
+    return position.file + 1 < sources.size() && !stand_ins.has(position.file);
+  });
+}
+
+/// Gives nothing if it has added to `needs`. With a `student`, it emits no code. The last source
+/// gets the library's text.
+std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnostics& diagnostics,
                                           const CompileOptions& options, CounterNeeds& needs,
                                           const Student& student) {
-  sources.push_back({"standard library", ""});
-  Diagnostics diagnostics(sources);
   if (student) diagnostics.keep_marks();
   syntax::Tree user;
   syntax::Tree library;
@@ -35,6 +62,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
     if (is_twincat_project(sources[file].name))
       diagnostics.attempt([&] { excluded.read(sources[file].text, file); });
   }
+  const StandIns stand_ins(sources, options.dialect.rules, diagnostics);
   Translation result{std::make_unique<Module>()};
   std::string motion;
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
@@ -54,6 +82,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
                     file + 1 < sources.size() ? options.dialect : Dialect(), diagnostics);
     for (Excerpt& excerpt : excerpts[file]) {
       std::vector<Token> tokens = tokenize(excerpt, diagnostics);
+      stand_ins.unqualify(tokens);
       const bool is_text = !is_xml(sources[file].text);
       tools[file] = is_text ? tool_of(excerpt, tokens, diagnostics) : excerpt.tool;
       syntax::Parser(std::move(tokens), excerpt.list, diagnostics, tools[file])
@@ -63,6 +92,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   // The .st files of a project of OpenPLC's editor show no sign of it.
   if (std::ranges::any_of(sources, is_openplc_project, &Source::name))
     std::replace(tools.begin(), tools.end() - 1, Tool::unknown, Tool::openplc);
+  stand_ins.check(user);
   diagnostics.throw_if_broken();
   for (std::uint32_t file = 0; file + 1 < sources.size(); ++file) {
     if (excerpts[file].empty() || logix::is_export(sources[file].text)) continue;
@@ -77,12 +107,18 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   drop_unused_utilities(library, user);
   if (!motion.empty()) fit_motion_library(library, user, diagnostics);
   const CounterNeeds known = needs;
-  try {
+  const auto check = [&] {
     Checker(*result.module, diagnostics, std::move(tools), &needs).check(user, library, options);
+  };
+  try {
+    diagnostics.findings() == nullptr
+        ? check()
+        : check_in_survey(sources, stand_ins, user, *diagnostics.findings(), check);
   } catch (const InputError&) {
     if (needs == known) throw;
   }
   if (needs != known) return std::nullopt;
+  diagnostics.throw_if_any();
   for (syntax::Pou& pou : user.pous)
     std::ranges::move(pou.charts, std::back_inserter(result.charts));
   std::vector<Passage*> passages;
@@ -128,8 +164,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   return result;
 }
 
-Translation translate_for(const Student& student, const std::vector<Source>& sources,
-                          const CompileOptions& options) {
+void require_one_program(const std::vector<Source>& sources, const CompileOptions& options) {
   if (sources.empty()) throw InputError("a program needs at least one file");
   const auto exported = std::ranges::find_if(sources, logix::is_export, &Source::text);
   if (exported != sources.end() && sources.size() > 1)
@@ -137,12 +172,35 @@ Translation translate_for(const Student& student, const std::vector<Source>& sou
   if (exported == sources.end() && !options.dialect.wired_tags.empty())
     throw InputError(sources[0].name +
                      ": `tags` is for a Logix export; locate these variables with AT");
+}
+
+Translation translate_for(const Student& student, const std::vector<Source>& sources,
+                          const CompileOptions& options) {
+  require_one_program(sources, options);
   for (CounterNeeds needs;;) {
-    if (auto result = translate_with(sources, options, needs, student)) return std::move(*result);
+    std::vector<Source> all = with_library(sources);
+    Diagnostics diagnostics(all);
+    if (auto result = translate_with(all, diagnostics, options, needs, student))
+      return std::move(*result);
   }
 }
 
 }  // namespace
+
+void translate_for_survey(const std::vector<Source>& sources, const CompileOptions& options,
+                          const std::function<Findings&()>& begin) {
+  require_one_program(sources, options);
+  for (CounterNeeds needs;;) {
+    std::vector<Source> all = with_library(sources);
+    Findings& findings = begin();
+    Diagnostics diagnostics(all, &findings);
+    try {
+      if (translate_with(all, diagnostics, options, needs, nullptr)) return;
+    } catch (const Findings::End&) {
+      return findings.name_places(diagnostics);
+    }
+  }
+}
 
 Translation translate(const std::vector<Source>& sources, const CompileOptions& options) {
   return translate_for(nullptr, sources, options);

@@ -62,7 +62,7 @@ listing::Scan scan_in(const Json& json) {
 
 Json json_of(const st::Program& program) {
   const auto& [files, digests, options] = st::origin_of(program);
-  const auto& [addresses, wired_tags, rules, tool, order, strings] = options.dialect;
+  const auto& [addresses, wired_tags, rules, tool, order, strings, left_out] = options.dialect;
   Json events = Json::array();
   for (const auto& [latched, news] : options.input_events)
     events.push_back({{"latched", latched}, {"news", news}});
@@ -71,7 +71,7 @@ Json json_of(const st::Program& program) {
           {"program", options.program_name},
           {"period", options.period.count()},
           {"step_budget", options.step_budget},
-          {"dialect", std::tie(addresses, wired_tags, rules, tool, order, strings)},
+          {"dialect", std::tie(addresses, wired_tags, rules, tool, order, strings, left_out)},
           {"input_events", events},
           {"mark_writes", options.mark_writes},
           {"cache", options.cache_folder.string()},
@@ -95,15 +95,16 @@ std::shared_ptr<const st::Program> program_in(const Json& json) {
   for (const Json& each : json.at("input_events"))
     events.push_back({each.at("latched"), each.at("news")});
   const Json& dialect = json.at("dialect");
-  return st::compile(origin.files, {.program_name = json.at("program"),
-                                    .period = Duration(json.at("period").get<Duration::rep>()),
-                                    .step_budget = json.at("step_budget"),
-                                    .dialect = {dialect.at(0), dialect.at(1), dialect.at(2),
-                                                dialect.at(3), dialect.at(4), dialect.at(5)},
-                                    .input_events = events,
-                                    .mark_writes = json.at("mark_writes"),
-                                    .cache_folder = json.at("cache").get<std::string>(),
-                                    .code_source = hosts_code});
+  return st::compile(origin.files,
+                     {.program_name = json.at("program"),
+                      .period = Duration(json.at("period").get<Duration::rep>()),
+                      .step_budget = json.at("step_budget"),
+                      .dialect = {dialect.at(0), dialect.at(1), dialect.at(2), dialect.at(3),
+                                  dialect.at(4), dialect.at(5), dialect.at(6)},
+                      .input_events = events,
+                      .mark_writes = json.at("mark_writes"),
+                      .cache_folder = json.at("cache").get<std::string>(),
+                      .code_source = hosts_code});
 }
 
 Json answer(const Json& question, std::optional<listing::Listing>& shown) {

@@ -49,6 +49,7 @@ std::string describe_sources(const Sources& from, const Sources& to) {
   if (from.step_budget != to.step_budget) text += "  the step budget\n";
   if (from.dialect.addresses != to.dialect.addresses) text += "  what its addresses count\n";
   if (from.dialect.wired_tags != to.dialect.wired_tags) text += "  the addresses of its tags\n";
+  if (from.dialect.left_out != to.dialect.left_out) text += "  the tasks that are left out\n";
   if (from.dialect.tool != to.dialect.tool) text += "  the tool whose meanings its files have\n";
   if (from.dialect.order != to.dialect.order) text += "  the order of its rungs\n";
   if (from.dialect.strings != to.dialect.strings) {

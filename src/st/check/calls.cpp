@@ -5,6 +5,7 @@
 #include "st/check/checker.hpp"
 #include "st/check/codesys_rules.hpp"
 #include "st/check/functions/functions.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/front/text/unsupported.hpp"
 #include "st/library/motion.hpp"
@@ -153,6 +154,8 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
                           ? nullptr
                           : variable->type;
   if (named != nullptr && named->is_reference()) named = named->element;
+  if (named != nullptr && gaps_ && named->pou == nullptr && gaps_->is_open(*named))
+    throw CompileError{};
   const bool is_super = is_own(target, "SUPER");
   std::optional<Expression> instance;
   std::optional<Expression> method;
@@ -274,6 +277,8 @@ Expression Checker::bind_call(const Pou& callee, std::optional<Expression> insta
              callee.name, meant->section == Section::output ? "=>" : ":=");
       }
     }
+    if (gaps_ && is_named(*argument) && callee.variables.find(argument->text) == nullptr)
+      gaps_->stop_if_open(&callee);
     if (is_named(*argument)) check_counter_input(callee, holder, *argument);
     const Variable& parameter = complete(find_parameter(callee, *argument, given.size()));
     if (!given.insert(&parameter).second)
@@ -305,6 +310,7 @@ Expression Checker::bind_call(const Pou& callee, std::optional<Expression> insta
 Expression Checker::bind(const Variable& parameter, const syntax::Expression& argument,
                          const Variable* instance) {
   const Type& type = *parameter.type;
+  if (gaps_) gaps_->stop_at_placeholder(type);
   const bool is_output = parameter.section == Section::output;
   if (is_named(argument) && is_output == (argument.form == Form::input)) {
     fail(argument.position, "'{}' is an {}; connect it with '{}'", parameter.name,
@@ -394,6 +400,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
   const std::optional<StandardFunction> standard = find_standard_function(key);
   if (!standard) {
     if (key.starts_with("__") && is_unsupported(key)) fail_unsupported(position, key);
+    if (gaps_) gaps_->stop_if_inherited(function.text);
     if (diagnostics_.has_refused()) fail_unknown("function", function.text, position, {});
     std::vector<std::string> names = standard_function_names();
     for (const Pou& pou : module_.pous) names.push_back(pou.name);

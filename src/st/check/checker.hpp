@@ -32,6 +32,8 @@ bool is_counter(const Pou* block);
 const Variable* holder_of(const Expression& value);
 Receiver receiver_of(const Expression& place);
 
+class GapFinder;
+
 class Checker {
  public:
   /// Only `check` needs the last two. `tools` goes by file.
@@ -53,6 +55,8 @@ class Checker {
   Constant constant_of(const syntax::Expression& source, const Type& type);
 
  private:
+  friend class GapFinder;
+
   enum class Progress : std::uint8_t { waiting, started, done, failed };
 
   /// A method, an accessor of a property, or the body of a block.
@@ -375,6 +379,8 @@ class Checker {
   Diagnostics& diagnostics_;
   std::vector<Tool> tools_;
   CounterNeeds* counter_needs_;
+  /// Null outside a survey.
+  std::shared_ptr<GapFinder> gaps_;
   Dialect dialect_;
   TextUses text_uses_;
   bool keeps_every_eno_ = false;

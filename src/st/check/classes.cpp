@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/limits.hpp"
 
 namespace vplc::st {
@@ -68,6 +69,7 @@ void Checker::inherit(Definition& heir, syntax::Name name, PouKind kind) {
     fail(name.position, "only a FUNCTION_BLOCK or an INTERFACE can extend or implement another");
   }
   const auto entry = definitions_.find(upper(name.text));
+  if (entry == definitions_.end() && gaps_) return gaps_->note_ancestor(pou, name, kind);
   if (entry == definitions_.end()) find_type(name);
   if (entry == definitions_.end() || entry->second.pou == nullptr ||
       entry->second.pou->kind != kind) {

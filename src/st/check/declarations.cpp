@@ -4,6 +4,7 @@
 
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"
 
@@ -132,6 +133,8 @@ Statement assign(Expression target, Expression value) {
 void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
                     const CompileOptions& options) {
   dialect_ = options.dialect;
+  Findings* const findings = diagnostics_.findings();
+  if (findings != nullptr) gaps_ = std::make_shared<GapFinder>(*this, *findings);
   keeps_every_eno_ = reads_eno_as_member();
   for (const syntax::Declaration& declaration : user.types) {
     for (const syntax::Name& type_name : declaration.names) {
@@ -165,7 +168,8 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   // By index, since a mistaken initial value may add a method.
   for (std::size_t at = 0; at < module_.pous.size(); ++at) complete_all(module_.pous[at].variables);
   for (auto& entry : definitions_) {
-    if (entry.second.pou != nullptr) diagnostics_.attempt([&] { check_class(entry.second); });
+    if (entry.second.descent == Progress::done)
+      diagnostics_.attempt([&] { check_class(entry.second); });
   }
   complete_all(module_.globals);  // Now with each VAR_STAT of a method.
   for (const auto& [key, definition] : definitions_) {
@@ -174,6 +178,7 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   check_routines();
   diagnostics_.attempt([&] {
     plan_scan(user, options);
+    if (findings != nullptr) diagnostics_.throw_if_any();
     for (const syntax::Wire& line : user.persistent_paths)
       diagnostics_.attempt([&] { check_persistent_path(line); });
     connect_wires();

@@ -5,6 +5,7 @@
 #include "st/check/checker.hpp"
 #include "st/check/codesys_rules.hpp"
 #include "st/check/functions/functions.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/library/motion.hpp"
 
@@ -214,6 +215,7 @@ Expression Checker::follow(Expression value) {
     Arguments none;
     value = call_member(std::move(value), syntax::Role::getter, none);
   }
+  if (gaps_) gaps_->stop_at_placeholder(*value.type);
   return value.type->is_reference() ? dereference(std::move(value)) : value;
 }
 
@@ -267,6 +269,7 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
 
 Expression Checker::expression_as(const syntax::Expression& source, const Type& type,
                                   Receiver receiver) {
+  if (gaps_) gaps_->stop_at_placeholder(type);
   Expression value = type.is_reference() ? follow(designator(source)) : expression(source, &type);
   fit_counters(receiver, value);
   note_text_use(value, type);
@@ -396,9 +399,11 @@ Expression Checker::name(const syntax::Expression& source, const Type* hint) {
   refuse_motion_value({source.text, source.position});
   if (diagnostics_.has_refused()) throw CompileError{};
   refuse_shared_global({source.text, source.position});
+  if (gaps_) gaps_->stop_if_inherited(source.text);
   std::vector<std::string> names =
       wants_enumerator ? enumerator_names(*hint) : module_.globals.names();
   if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
+  if (gaps_) fail_unknown("name", source.text, source.position, names);
   fail(source.position, "unknown name '{}'{}", source.text, suggestion(source.text, names));
 }
 
@@ -407,6 +412,7 @@ Expression Checker::typed_literal(const syntax::Expression& source, const Type* 
   const bool as_hinted = hint != nullptr && upper(hint->name) == upper(source.text);
   const Type& type = as_hinted ? *hint : find_type({source.text, source.position});
   const syntax::Expression& text = source.operands[0];
+  if (gaps_) gaps_->stop_at_placeholder(type);
   if (type.is(Kind::enumeration)) return enumerator(type, text);
   Expression value = expression(text, &type);
   const bool is_code = type.is(Kind::character) && value.type->is(Kind::any_integer);
@@ -555,6 +561,7 @@ Expression Checker::member(const syntax::Expression& source) {
                                   ? standard_name(*type.pou, source.text)
                                   : source.text);
   if (field == nullptr) {
+    if (gaps_ && gaps_->is_open(type)) throw CompileError{};
     std::vector<std::string> names;
     if (type.fields != nullptr) names = type.fields->names();
     if (type.pou != nullptr && scope_ != nullptr) {

@@ -4,6 +4,7 @@
 #include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"
 
@@ -183,6 +184,7 @@ bool Checker::awaits_fb_init(const Type& type) {
 }
 
 void Checker::write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes) {
+  if (gaps_ && gaps_->is_open(type)) return gaps_->study(type, value);
   if (value.form == Form::array_value) {
     if (!type.is(Kind::array)) fail(value.position, "expected {}, but this is an array", type.name);
     ByteSpan rest = bytes.first(type.size);

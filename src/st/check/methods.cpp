@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 
 namespace vplc::st {
@@ -43,6 +44,7 @@ void Checker::check_routines() {
     const auto [routine, source] = unchecked_routines_.front();
     unchecked_routines_.pop_front();
     const bool is_copy = routine->owner != routine->origin;
+    if (is_copy && gaps_ && diagnostics_.findings()->has_errors()) continue;
     if (is_copy) diagnostics_.throw_if_any();  // It would repeat them.
     complete_all(routine->variables);
     check_body(*routine, *source);
@@ -50,7 +52,9 @@ void Checker::check_routines() {
       charge_inheritance(size_of(routine->body) + routine->variables.size(), routine->position);
     }
   }
-  diagnostics_.throw_if_any();
+  // A survey still looks at the tasks, unless what they call may not have been read.
+  const bool goes_on = gaps_ && module_.start.name.empty() && !diagnostics_.findings()->has_lost();
+  if (!goes_on) diagnostics_.throw_if_any();
 }
 
 const Pou* Checker::self() const {
@@ -90,6 +94,7 @@ bool Checker::is_own(const syntax::Expression& source, std::string_view word) {
 const Pou& Checker::own_view(bool is_super, Position position) {
   if (origin() == nullptr) fail(position, "THIS and SUPER belong in a block or its methods");
   if (!is_super) return *origin();
+  if (origin()->base == nullptr && gaps_) gaps_->stop_if_open(origin());
   if (origin()->base == nullptr) fail(position, "{} extends no block", origin()->name);
   return *origin()->base;
 }

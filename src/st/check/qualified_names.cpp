@@ -3,6 +3,7 @@
 
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 
 namespace vplc::st {
@@ -55,6 +56,7 @@ const Variable* Checker::find_qualified(const syntax::Expression& source) {
       }
       if (variable != nullptr) return &complete(*variable);
     }
+    if (gaps_) gaps_->stop_if_open(&view);
     fail(source.position, "{} has no member '{}'", view.name, source.text);
   }
   if (owner.form != Form::name) return nullptr;

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/library/motion.hpp"
 #include "st/limits.hpp"
@@ -94,10 +95,13 @@ const Type& Checker::find_type(syntax::Name name) {
     if (key == "__PRESET") return counter_word(Negative::wraps);
     if (key == "__COUNT") return counter_word(Negative::is_zero);
     if (key == "T_MAXSTRING") return string_type(1, UINT8_MAX);
-    if (is_motion_name(key)) refuse_motion_type(name, dialect_.rules);
+    if (is_motion_name(key) && !gaps_) refuse_motion_type(name, dialect_.rules);
     std::vector<std::string> names = elementary_names();
     for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);
-    fail_unknown("type", name.text, name.position, names);
+    const auto refuse = [&] { fail_unknown("type", name.text, name.position, names); };
+    if (!gaps_) refuse();
+    diagnostics_.attempt(refuse);
+    return gaps_->placeholder(name);
   }
   if (const Pou* pou = entry->second.pou;
       pou != nullptr && pou->kind != PouKind::block && pou->kind != PouKind::interface) {
@@ -139,6 +143,8 @@ const Type& Checker::resolve_type(const syntax::TypeSpec& spec) {
   const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, spec.name.position);
   if (spec.form == TypeForm::subrange || spec.form == TypeForm::enumeration ||
       spec.form == TypeForm::instances) {
+    if (gaps_ && !spec.name.text.empty() && gaps_->is_open(find_type(spec.name)))
+      return find_type(spec.name);
     const auto entry = definitions_.find(upper(spec.name.text));
     if (entry != definitions_.end() && entry->second.members.contains("FB_INIT")) {
       return find_type(spec.name);

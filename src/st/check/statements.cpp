@@ -2,6 +2,7 @@
 
 #include "st/check/axes.hpp"
 #include "st/check/checker.hpp"
+#include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
 #include "st/front/text/unsupported.hpp"
 
@@ -31,11 +32,13 @@ bool outlasts_call(const Expression& place) {
 Block Checker::block(const syntax::Block& source) {
   Block result;
   for (const syntax::Statement& item : source) {
+    const Findings::Statement counted(diagnostics_.findings(), item.position);
     diagnostics_.attempt([&] {
       std::optional<Block> several = expand_action(item);
       if (!several) return result.push_back(statement(item));
       std::ranges::move(*several, std::back_inserter(result));
     });
+    if (counted.has_failed()) gaps_->study(item);
   }
   return result;
 }
@@ -126,12 +129,20 @@ void Checker::check_if(const syntax::Statement& source, Statement& result) {
 }
 
 void Checker::check_case(const syntax::Statement& source, Statement& result) {
-  Expression selector = settle(expression(source.operands[0], nullptr), nullptr);
-  const Type& type = selector.type->root();
-  if (!type.is(Kind::boolean) && !type.is(Kind::character)) {
-    selector = require_integer(std::move(selector), "the value of a CASE");
+  const Type* root = nullptr;
+  const bool is_sound = diagnostics_.attempt([&] {
+    Expression selector = settle(expression(source.operands[0], nullptr), nullptr);
+    root = &selector.type->root();
+    if (!root->is(Kind::boolean) && !root->is(Kind::character)) {
+      selector = require_integer(std::move(selector), "the value of a CASE");
+    }
+    result.operands.push_back(std::move(selector));
+  });
+  if (!is_sound) {
+    for (const syntax::Branch& arm : source.branches) block(arm.body);
+    throw CompileError{};
   }
-  result.operands.push_back(std::move(selector));
+  const Type& type = *root;
   std::map<Integer, Integer> taken;  // The start of each range, by its end.
   for (const syntax::Branch& arm : source.branches) {
     Branch& branch = result.branches.emplace_back();

@@ -77,6 +77,14 @@ std::string_view foreign_language_of(const fs::path& file) {
   return "";
 }
 
+/// Of a project that CODESYS keeps as files. A program that needs one fails for the unknown type,
+/// so only a survey names it.
+bool is_type_file(const fs::path& file) {
+  const auto is_application = [](const fs::path& part) { return part.extension() == ".iecapp^"; };
+  return (file.extension() == ".struct" || file.extension() == ".enum") &&
+         std::ranges::any_of(absolute(file), is_application);
+}
+
 /// What `vplc backup --all` has made or is making: a description, and a folder of backups alone.
 bool is_whole_backup(const fs::path& folder) {
   const std::string parent = folder.parent_path().filename();
@@ -106,7 +114,8 @@ bool is_passed_over(const fs::path& path) {
 }
 
 /// Adds the links to folders, which it does not follow, to `links`.
-std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& links) {
+std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& links,
+                                std::vector<ForeignFile>* foreign = nullptr) {
   std::set<fs::path> files;
   std::size_t seen = 0;
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
@@ -119,7 +128,13 @@ std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& l
     } else if (entry->is_regular_file() && is_program_file(entry->path())) {
       files.insert(entry->path());
     } else if (entry->is_regular_file()) {
+      if (foreign != nullptr && is_type_file(entry->path()))
+        foreign->push_back({entry->path(), "a type in a file of its own"});
       if (const std::string_view language = foreign_language_of(entry->path()); !language.empty()) {
+        if (foreign != nullptr) {
+          foreign->push_back({entry->path(), language});
+          continue;
+        }
         throw InputError(
             fmt::format("{}: {} is not supported, and the program would run without it; rewrite it "
                         "as Structured Text in a .st file, or move it out of the folder",
@@ -134,8 +149,9 @@ std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& l
   return files;
 }
 
-std::set<fs::path> files_in(const fs::path& folder, std::vector<fs::path>& links) {
-  std::set<fs::path> files = all_files_in(folder, links);
+std::set<fs::path> files_in(const fs::path& folder, std::vector<fs::path>& links,
+                            std::vector<ForeignFile>* foreign = nullptr) {
+  std::set<fs::path> files = all_files_in(folder, links, foreign);
   drop_excluded(files);
   return files;
 }
@@ -169,21 +185,29 @@ bool is_openplc_project(const fs::path& file) {
   return file.filename() == "project.json";
 }
 
-std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths) try {
+std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths) {
+  return expand_folders(paths, nullptr);
+}
+
+std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths,
+                                     std::vector<ForeignFile>* foreign) try {
   std::vector<fs::path> files;
   std::vector<fs::path> links;
   for (const fs::path& path : paths) {
     if (std::error_code unknown; is_directory(path, unknown)) {
-      const std::set<fs::path> found = files_in(path, links);
-      if (found.empty()) {
+      const std::set<fs::path> found = files_in(path, links, foreign);
+      if (found.empty() && (foreign == nullptr || foreign->empty())) {
         throw InputError(path.string() +
                          ": this folder holds no .st, .TcPOU, .TcGVL, .TcDUT or PLCopen .xml file");
       }
       std::ranges::copy(found, std::back_inserter(files));
+    } else if (foreign != nullptr && !foreign_language_of(path).empty()) {
+      foreign->push_back({path, foreign_language_of(path)});
     } else {
       files.push_back(path);
     }
   }
+  if (foreign != nullptr) std::ranges::sort(*foreign, {}, &ForeignFile::path);
   for (const fs::path& link : links) require_all_taken(link, files);
   return files;
 } catch (const fs::filesystem_error& error) {

@@ -5,9 +5,17 @@
 
 namespace vplc::st {
 
+/// A program file that vplc cannot read.
+struct ForeignFile {
+  std::filesystem::path path;
+  std::string_view language;
+};
+
 /// Replaces each folder with the program files in it and below it, in order of their names.
-/// Throws InputError.
+/// Throws InputError, also for a file that vplc cannot read unless `foreign` is there to take it.
 std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths);
+std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths,
+                                                  std::vector<ForeignFile>* foreign);
 
 /// Each .plcproj in the folder and below it. Throws InputError.
 std::vector<std::filesystem::path> twincat_projects_in(const std::filesystem::path& folder);

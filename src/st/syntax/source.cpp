@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/suggest.hpp"
 #include "st/limits.hpp"
+#include "st/syntax/findings.hpp"
 #include "st/syntax/unicode.hpp"
 
 namespace vplc::st {
@@ -82,10 +83,12 @@ std::string Diagnostics::placed(Position position, std::string_view message) con
 }
 
 void Diagnostics::refuse(Position position, std::string_view message) {
-  add({position, std::string(message), true});
+  const CompileError error{position, std::string(message), true};
+  findings_ != nullptr ? findings_->add(error) : add(error);
 }
 
 void Diagnostics::report(const CompileError& error) {
+  if (findings_ != nullptr) return findings_->add(error);
   if (error.message.empty()) return;
   is_broken_ = true;
   // An editor has saved this, so the name is more likely from a library than mistyped.
@@ -127,6 +130,7 @@ std::string Diagnostics::missing_names() const {
 }
 
 void Diagnostics::throw_if_any() {
+  if (findings_ != nullptr && findings_->has_errors()) throw Findings::End();
   if (errors_.empty()) return;
   for (CompileError& error : errors_) {
     if (error.unsupported) error.position = *unsupported_.at(error.message).begin();

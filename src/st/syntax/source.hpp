@@ -95,10 +95,17 @@ inline constexpr std::string_view kNewChange = " (since 0.7.0)";
 /// Ends each that the rules of 0.7 give another meaning than those of 0.8.
 inline constexpr std::string_view kNewRule = " (since 0.8.0)";
 
+class Findings;
+
 /// Collects errors, so that several are reported at once.
 class Diagnostics {
  public:
-  explicit Diagnostics(const std::vector<Source>& sources) : sources_(sources) {}
+  /// In a survey, all errors go to `findings`. None hides another, and only `throw_if_any` stops.
+  explicit Diagnostics(const std::vector<Source>& sources, Findings* findings = nullptr)
+      : sources_(sources), findings_(findings) {}
+
+  /// Null outside a survey.
+  [[nodiscard]] Findings* findings() const { return findings_; }
 
   [[nodiscard]] const Source& source_of(Position position) const { return sources_[position.file]; }
 
@@ -183,6 +190,7 @@ class Diagnostics {
       const std::map<Position, std::string>& notes) const;
 
   const std::vector<Source>& sources_;
+  Findings* findings_;
   std::vector<CompileError> errors_;
   std::map<Position, std::string> warnings_;
   std::vector<std::string> unwired_;

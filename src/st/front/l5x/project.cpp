@@ -5,6 +5,7 @@
 
 #include "base/number.hpp"
 #include "st/front/l5x/call_graph.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -205,6 +206,7 @@ void Project::read_routines(Scope& scope) {
     attempt([&] {
       if (type == "RLL") return read_rungs(routine, node.child("RLLContent"));
       if (type != "ST") {
+        note_unread(node, diagnostics);
         refuse(position, "Logix routines in {} are not supported; rewrite them in ladder or ST",
                type);
       }
@@ -229,6 +231,7 @@ void Project::read_rungs(Routine& routine, pugi::xml_node content) {
     Rung& rung = routine.rungs.emplace_back(
         Rung{diagnostics.within(routine.position, text.start, fmt::format("rung {}", number)),
              node.child_value("Comment")});
+    const Findings::Statement counted(diagnostics.findings(), rung.position);
     attempt([&] {
       if (std::string_view(node.attribute("Type").as_string("N")) != "N")
         refuse(rung.position, "{}", kUnfinished);

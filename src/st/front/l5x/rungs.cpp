@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "st/front/l5x/instructions.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -79,6 +80,7 @@ void Lowering::attempt(const std::function<void()>& step) {
 
 void Lowering::lower_rung(const Rung& rung) {
   const Scope within(*this, rung.position);
+  const Findings::Statement counted(diagnostics().findings(), rung.position);
   power = is_in_zone_ ? held(shown(zone_), "BOOL") : boolean(!is_prescan());
   Series rest;
   const bool has_label = !rung.elements.empty() && upper(rung.elements[0].name) == "LBL" &&

@@ -1,5 +1,6 @@
 // The Structured Text of Logix.
 #include "st/front/l5x/lowering.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::logix {
 
@@ -7,6 +8,7 @@ Block Lowering::lower_block(const Block& source) {
   return capture([&] {
     for (const syntax::Statement& statement : source) {
       const Scope within(*this, routine_.lines.at(statement.position.line));
+      const Findings::Statement counted(diagnostics().findings(), here());
       attempt([&] { lower_statement(statement); });
     }
   });

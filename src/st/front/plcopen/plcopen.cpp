@@ -3,6 +3,7 @@
 
 #include "st/front/plcopen/nodes.hpp"
 #include "st/front/xml/bodies.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st {
 namespace {
@@ -103,7 +104,7 @@ class Reader {
     for (const Node node : parent) {
       if (leaves_out(node)) continue;
       const std::string_view kind = node.name();
-      diagnostics_.attempt([&] {
+      const bool is_read = diagnostics_.attempt([&] {
         if (kind == "pou") return add_pou(node, get(node, "pouType"));
         if (kind == "Interface") return add_pou(node, "INTERFACE");
         if (kind == "dataType") return add_data_type(node);
@@ -113,6 +114,7 @@ class Reader {
         if (kind == "union") xml_.refuse_unsupported(node);
         visit(node);
       });
+      if (!is_read) lose(node);
     }
   }
 
@@ -276,6 +278,12 @@ class Reader {
     add(member, "END_{}", word);
   }
 
+  void lose(Node unit) {
+    if (diagnostics_.findings() == nullptr) return;
+    diagnostics_.findings()->lose(get(unit, "name"));
+    note_unread(unit, diagnostics_);
+  }
+
   void add_pou(Node pou, std::string_view kind) {
     // A unit that is refused leaves no half of itself to be parsed.
     const std::size_t before = excerpts.size();
@@ -289,7 +297,9 @@ class Reader {
       }
       for (const Node data : pou.child("addData")) add_member(data.first_child(), builder);
     });
-    if (!added) excerpts.resize(before);
+    if (added) return;
+    excerpts.resize(before);
+    lose(pou);
   }
 
   /// CODESYS names only the PROGRAM.

@@ -7,6 +7,7 @@
 #include "st/front/text/unsupported.hpp"
 #include "st/library/motion.hpp"
 #include "st/limits.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::syntax {
 
@@ -73,7 +74,10 @@ Pou Parser::parse_pou(PouKind kind, std::string_view closing) {
   if (kind == PouKind::function && accept(":")) pou.result = {{pou.name}, parse_type()};
   accept(";");
   while (parse_section(pou.variables)) accept(";");
-  if (!at_step() && !at_transition()) refuse_unsupported();
+  // A survey leaves a first statement to parse_block, so as to keep the unit.
+  const bool is_left =
+      diagnostics_.findings() != nullptr && !upper(peek().text).starts_with("VAR_");
+  if (!at_step() && !at_transition() && !is_left) refuse_unsupported();
   refuse_misspelt_section();
   parse_members(pou);
   saw_eno_ = false;
@@ -147,6 +151,10 @@ void Parser::parse_declarations(const Declaration& qualifiers, std::string_view 
       if (into.back().type.form != TypeForm::structure && !at("END_TYPE")) expect(";");
     });
     if (parsed) continue;
+    for (std::size_t name = start; name <= next_ && diagnostics_.findings() != nullptr; name += 2) {
+      diagnostics_.findings()->lose(tokens_[name].text);
+      if (name + 1 >= tokens_.size() || tokens_[name + 1].text != ",") break;
+    }
     if (next_ == start) take();
     skip_past_semicolon();
   }
@@ -262,7 +270,12 @@ Name Parser::parse_type_name() {
     if (const std::string library = upper(peek().text); is_motion_library(library)) {
       type_names_.insert(library);
     } else if (!is_standard_library(library)) {
-      fail_unsupported(peek().position, "LIBRARY.");
+      if (diagnostics_.findings() == nullptr) fail_unsupported(peek().position, "LIBRARY.");
+      // A survey goes on with the whole path as the name, which nothing can declare.
+      const Name first = expect_name();
+      std::string path(first.text);
+      while (accept(".")) path += fmt::format(".{}", expect_name().text);
+      return {diagnostics_.keep(path), first.position};
     }
     take();
     take();

@@ -1,5 +1,6 @@
 // EXTENDS, IMPLEMENTS, methods, properties and actions. None of their words is reserved.
 #include "st/front/text/parser.hpp"
+#include "st/front/text/unread.hpp"
 
 namespace vplc::st::syntax {
 namespace {
@@ -51,8 +52,11 @@ void Parser::parse_ancestors(Pou& pou) {
 
 void Parser::parse_members(Pou& owner) {
   while (at_member()) {
+    const std::size_t start = next_;
     if (!diagnostics_.attempt([&] { parse_member(owner); })) {
       while (!at_top_level() && !at("END_FUNCTION_BLOCK") && !at("END_PROGRAM")) take();
+      if (Findings* const findings = diagnostics_.findings())
+        note_unread(std::span(tokens_).subspan(start, next_ - start), *findings);
     }
     while (accept(";")) {
     }
@@ -98,7 +102,7 @@ void Parser::parse_member(Pou& owner) {
 void Parser::parse_code(Pou& member, std::string_view closing) {
   while (accept(";") || parse_section(member.variables)) {
   }
-  refuse_unsupported();
+  if (diagnostics_.findings() == nullptr) refuse_unsupported();
   if (!at_member_end()) refuse_misspelt_section();
   member.body = parse_block();
   declare_made_variables(member);

@@ -4,6 +4,7 @@
 #include "st/front/text/parser.hpp"
 #include "st/front/text/unsupported.hpp"
 #include "st/limits.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::syntax {
 namespace {
@@ -41,6 +42,7 @@ Block Parser::parse_block(bool in_case) {
     }
     const std::size_t start = next_;
     if (diagnostics_.attempt([&] { block.push_back(parse_statement()); })) continue;
+    if (Findings* const findings = diagnostics_.findings()) findings->skip(1);
     if (next_ == start) take();
     skip_past_semicolon();
   }

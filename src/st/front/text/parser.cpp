@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "st/front/text/unread.hpp"
 #include "st/front/text/unsupported.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st::syntax {
 
@@ -113,7 +115,12 @@ void Parser::parse_file(Tree& tree) {
     const std::size_t start = next_;
     if (diagnostics_.attempt([&] { parse_top_level(tree); })) continue;
     if (next_ == start) take();
-    while (!at_top_level()) take();
+    Findings* const findings = diagnostics_.findings();
+    // In a survey, the members of a unit that is lost must not join the one before it.
+    while (!at_top_level() || (findings != nullptr && at_member())) take();
+    if (findings == nullptr) continue;
+    note_unread(std::span(tokens_).subspan(start, next_ - start), *findings);
+    if (start == 0) findings->lose(list_);
   }
   tree.type_names.merge(type_names_);
   std::ranges::move(persistent_paths_, std::back_inserter(tree.persistent_paths));

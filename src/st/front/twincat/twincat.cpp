@@ -1,6 +1,7 @@
 // TwinCAT's .TcPOU, .TcGVL, .TcDUT and .TcIO, which hold the text of its editor's two panes, and
 // the tasks in its .TcTTO.
 #include "st/front/xml/bodies.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st {
 namespace {
@@ -80,8 +81,11 @@ std::vector<Excerpt> read_twincat(const XmlFile& xml, const Exclusions& excluded
                                   Diagnostics& diagnostics) {
   std::vector<Excerpt> excerpts;
   for (const pugi::xml_node object : xml.root()) {
-    diagnostics.attempt(
+    const bool is_read = diagnostics.attempt(
         [&] { excerpts.push_back(read_object(xml, object, excluded, diagnostics)); });
+    if (is_read || diagnostics.findings() == nullptr) continue;
+    diagnostics.findings()->lose(object.attribute("Name").value());
+    note_unread(object, diagnostics);
   }
   return excerpts;
 }

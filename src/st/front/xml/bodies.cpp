@@ -43,6 +43,7 @@ syntax::Block read_body(const XmlFile& xml, pugi::xml_node holder, syntax::Build
   if (word == "<SFC>") return sfc::read_twincat_chart(xml, body, builder);
   if (word == "<NWL>") return diagram::lower(read_networks(xml, body, builder), builder);
   const auto scope = builder.enter(xml.position(body.empty() ? holder : body), "");
+  note_unread(holder, builder.diagnostics());
   builder.diagnostics().refuse(builder.here(),
                                why_unsupported(is_unsupported(word) ? word : "<CFC>"));
   return {};

@@ -4,6 +4,7 @@
 
 #include "st/front/text/unsupported.hpp"
 #include "st/limits.hpp"
+#include "st/syntax/findings.hpp"
 
 namespace vplc::st {
 namespace {
@@ -90,6 +91,18 @@ Tool XmlFile::tool() const {
   if (std::string_view(root().name()) == "TcPlcObject" || format.ends_with("tc6_0200"))
     return Tool::codesys;
   return format.ends_with("tc6_0201") ? Tool::openplc : tool_;
+}
+
+void note_unread(pugi::xml_node diagram, Diagnostics& diagnostics) {
+  if (diagnostics.findings() == nullptr) return;
+  std::size_t count = 0;
+  diagram.find_node([&](pugi::xml_node node) {
+    const bool is_element = !node.attribute("ID").empty() || !node.attribute("localId").empty() ||
+                            std::string_view(node.attribute("n").value()) == "Bounds";
+    count += is_element ? 1 : 0;
+    return false;
+  });
+  diagnostics.findings()->skip(std::max<std::size_t>(count, 1));
 }
 
 }  // namespace vplc::st

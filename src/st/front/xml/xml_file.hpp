@@ -47,6 +47,9 @@ inline bool is_visualisation(std::string_view program) {
 
 inline constexpr const char* kNowExcluded = "this is excluded from the build, and is now left out";
 
+/// Tells a survey of a diagram that is not read. Each of its elements counts as a statement.
+void note_unread(pugi::xml_node diagram, Diagnostics& diagnostics);
+
 std::vector<Excerpt> read_twincat(const XmlFile& xml, const Exclusions& excluded,
                                   Diagnostics& diagnostics);
 std::vector<Excerpt> read_plcopen(const XmlFile& xml, Diagnostics& diagnostics);

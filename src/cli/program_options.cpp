@@ -1,0 +1,37 @@
+#include "cli/program_options.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+
+namespace vplc::cli {
+
+std::vector<Argument> ProgramOptions::after(std::vector<Argument> own) {
+  own.insert(
+      own.end(),
+      {{"--program", &given.program_name,
+        "Which PROGRAM or FUNCTION_BLOCK to run, if there are several"},
+       {"--addresses", &settings_["addresses"],
+        "What the 3 of %QW3 counts: bytes, words, or openplc"},
+       {"--tool", &settings_["tool"],
+        "Whose meanings plain text has: codesys, twincat, openplc, beremiz or standard"},
+       {"--order", &settings_["order"], "How the rungs of a plc.xml run: by file, or by position"},
+       {"--strings", &settings_["strings"],
+        "How CODESYS or TwinCAT stores text: windows-1252 or utf-8"},
+       {"--step-budget", &given.step_budget, "Loop rounds that one scan may take"}});
+  return own;
+}
+
+st::CompileOptions ProgramOptions::read() {
+  if (given.period <= Duration::zero()) throw InputError("--period must be more than 0");
+  for (const auto& [setting, word] : settings_) {
+    try {
+      if (!word.empty()) given.dialect.choose(setting, word);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("--{} {}", setting, error.what()));
+    }
+  }
+  return given;
+}
+
+}  // namespace vplc::cli
