@@ -33,6 +33,7 @@ STEP = 100_000
 # Of a status, such as the mark of a queue that has overflowed.
 INFO_BITS = 0xFFFF
 PATIENCE_SECONDS = 60
+MOST_IN_A_READ = 100_000
 PROGRAM = """PROGRAM Main
 VAR Value : ARRAY[1..{size}] OF DINT; Scans : DINT; Place : DINT; Setpoint : DINT; END_VAR
     Scans := Scans + 1;
@@ -122,10 +123,10 @@ async def time_calls(server: Instance, names: list[str]) -> str:
     for value in range(50):
         await setpoint.write_value(value, ua.VariantType.Int32)
     written = time.monotonic()
-    await client.read_values([client.get_node(node_id(name)) for name in names])
+    await client.read_values([client.get_node(node_id(name)) for name in names[:MOST_IN_A_READ]])
     read = time.monotonic()
     await client.disconnect()
-    return f"write {(written - began) * 20:.0f} ms, read of all {(read - written) * 1000:.0f} ms"
+    return f"write {(written - began) * 20:.0f} ms, largest read {(read - written) * 1000:.0f} ms"
 
 
 def use_at(moment: float, pid: int) -> tuple[float, float]:

@@ -9,6 +9,7 @@
 
 #include "api/stream.hpp"
 #include "base/time.hpp"
+#include "client/limits.hpp"
 
 namespace vplc::api {
 
@@ -38,8 +39,11 @@ struct HttpRequest {
   std::function<std::string(const char* name)> query;
   /// A large body stays unread until this is called. Throws InputError if it is too large or cut
   /// off.
-  std::function<std::string()> read_body;
+  std::function<std::string(std::size_t most_bytes)> read_up_to;
   const Connection& connection;
+
+  /// Of the size that a value may have.
+  [[nodiscard]] std::string read_body() const { return read_up_to(client::kMaxValueBytes); }
 };
 
 struct HttpResponse {

@@ -25,8 +25,8 @@ using namespace std::chrono_literals;
 constexpr std::ptrdiff_t kMaxChangeStreams = 16;
 constexpr std::ptrdiff_t kMaxSampleStreams = 64;
 /// Each takes about 400 bytes.
-constexpr std::size_t kMaxChangeTags = 2 * stream::kMaxTags;
-constexpr std::size_t kMaxSampleTags = 4 * stream::kMaxTags;
+constexpr std::size_t kMaxChangeTags = stream::kMaxTags;
+constexpr std::size_t kMaxSampleTags = 2 * stream::kMaxTags;
 constexpr Duration kLookAfterEvery = 1s;
 /// A stream ends if the host cannot tell for this long whether its token is revoked.
 constexpr Duration kLongestDoubt = 10s;
@@ -96,16 +96,22 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
   if (request.path != stream::kSamplesPath && request.path != kChangesPath) return std::nullopt;
   // A long list is read on this thread, as slowly as its client sends it.
   std::optional<Turn> turn;
-  if (parse_number<std::size_t>(request.header("Content-Length")) > client::kMaxHeadBytes &&
+  const auto length = parse_number<std::size_t>(request.header("Content-Length"));
+  if (length > client::kMaxHeadBytes &&
       !turn.emplace(long_lists_[request.path == kChangesPath], client::kMaxLongLists).granted()) {
     return respond(client::Result::busy, fmt::format("a host reads {} long lists of tags at once",
                                                      client::kMaxLongLists));
+  }
+  std::optional<Turn> huge_turn;
+  if (length > client::kMaxValueBytes && !huge_turn.emplace(huge_lists_[request.path == kChangesPath], 1).granted()) {
+    return respond(client::Result::busy, fmt::format("a host reads one list of over {} MB at once",
+                                                     client::kMaxValueBytes >> 20));
   }
   if (request.path == stream::kSamplesPath) {
     // Or the time that the names take would count towards the age of every sample.
     const Instant began = os::now();
     const bool is_feed = request.query("for") == stream::kForHost;
-    const std::string order = request.read_body();
+    const std::string order = request.read_up_to(plant::kMaxTagListBytes);
     const std::size_t tags = std::ranges::count(order, ',');
     return start(
         is_feed ? Kind::feeds : Kind::samples, token, tags, [&](stream::Share& share) -> Body {
@@ -115,7 +121,8 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
               [=](Stream& out, const std::stop_token& stop) { send_samples(*sampler, out, stop); };
         });
   }
-  const std::string text = request.method == "GET" ? request.query("tags") : request.read_body();
+  const std::string text = request.method == "GET" ? request.query("tags")
+                                                   : request.read_up_to(plant::kMaxTagListBytes);
   const std::string names(plain_text(text, "the list of tags"));
   const std::shared_ptr<const plant::Plant> plant = whole_();
   std::size_t count = 0;

@@ -54,6 +54,7 @@ class Subscriptions {
   Judge judge_;
   /// Those being read, for samples and for changes.
   std::array<std::atomic<std::ptrdiff_t>, 2> long_lists_{};
+  std::array<std::atomic<std::ptrdiff_t>, 2> huge_lists_{};
   /// By kind: what is left of the room, and how many are being built.
   std::array<stream::Share::Room, 3> rooms_;
   std::array<std::atomic<std::ptrdiff_t>, 3> starting_{};

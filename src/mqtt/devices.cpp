@@ -8,15 +8,14 @@
 
 namespace vplc::mqtt {
 
-Devices::Devices(plant::Scada scada, std::uint8_t number, Readings readings)
+Devices::Devices(std::shared_ptr<const plant::Scada> scada, std::uint8_t number, Readings readings)
     : scada_(std::move(scada)), number_(number), readings_(std::move(readings)) {
-  std::map<std::string, std::uint32_t> places;
-  for (const plant::Exposed& exposed : scada_.tags) {
-    const auto [place, fresh] = places.try_emplace(exposed.name.controller, devices_.size());
+  metrics_.reserve(scada_->tags.size());
+  for (const plant::Exposed& exposed : scada_->tags) {
+    const auto [place, fresh] = places_.try_emplace(exposed.name.controller, devices_.size());
     if (fresh) devices_.push_back({exposed.name.controller});
     const auto tag = static_cast<std::uint32_t>(metrics_.size());
     devices_[place->second].tags.push_back(tag);
-    by_name_[{exposed.name.controller, st::upper(exposed.name.tag)}] = tag;
     metrics_.push_back({place->second});
   }
 }
@@ -43,7 +42,7 @@ std::vector<Message> Devices::take_messages(Duration time) {
       messages.push_back(was_alive ? data(device, time) : birth(device, time));
     } else if (was_alive) {
       messages.push_back(
-          {topic_of(scada_.mqtt, "DDEATH", device.name), PayloadWriter(time).finish(seq_++)});
+          {topic_of(scada_->mqtt, "DDEATH", device.name), PayloadWriter(time).finish(seq_++)});
     }
     for (const std::uint32_t tag : device.changed) metrics_[tag].changed = false;
     device.changed.clear();
@@ -62,7 +61,7 @@ bool Devices::has_new_type(std::uint32_t tag) const {
   const Metric& metric = metrics_[tag];
   const stream::Reading& reading = readings_(tag);
   return metric.type != DataType::unknown &&
-         (metric.declared != reading.type || metric.elementary != reading.elementary);
+         (metric.naming->first != reading.type || metric.naming->second != reading.elementary);
 }
 
 Message Devices::node_birth(Duration time) {
@@ -71,7 +70,7 @@ Message Devices::node_birth(Duration time) {
   PayloadWriter payload(time);
   payload.add(kBirthNumber, DataType::int64, std::int64_t{number_});
   payload.add(kRebirth, DataType::boolean, false);
-  return {topic_of(scada_.mqtt, "NBIRTH"), payload.finish(seq_++)};
+  return {topic_of(scada_->mqtt, "NBIRTH"), payload.finish(seq_++)};
 }
 
 Message Devices::birth(Device& device, Duration time) {
@@ -80,16 +79,15 @@ Message Devices::birth(Device& device, Duration time) {
     const stream::Reading& reading = readings_(tag);
     Metric& metric = metrics_[tag];
     metric.type = data_type_of(reading.elementary);
-    metric.declared = reading.type;
-    metric.elementary = reading.elementary;
+    metric.naming = &*namings_.insert({reading.type, reading.elementary}).first;
     metric.quality = reading.quality;
     metric.is_latin1 = reading.is_latin1;
     // The value holds now, and SCADA may have marked it stale since it last changed.
     metric.time = std::max({metric.time, reading.time, time});
-    payload.declare(scada_.tags[tag].name.tag, metric.type, metric.time, reading,
-                    scada_.tags[tag].writable);
+    payload.declare(scada_->tags[tag].name.tag, metric.type, metric.time, reading,
+                    scada_->tags[tag].writable);
   }
-  return {topic_of(scada_.mqtt, "DBIRTH", device.name), payload.finish(seq_++)};
+  return {topic_of(scada_->mqtt, "DBIRTH", device.name), payload.finish(seq_++)};
 }
 
 Message Devices::data(const Device& device, Duration time) {
@@ -101,20 +99,27 @@ Message Devices::data(const Device& device, Duration time) {
                        reading.quality == stream::Quality::good;
     metric.time = std::max(metric.time, reading.time);
     metric.is_latin1 = reading.is_latin1;
-    payload.report(scada_.tags[tag].name.tag, metric.type, metric.time, reading, !plain);
+    payload.report(scada_->tags[tag].name.tag, metric.type, metric.time, reading, !plain);
   }
-  return {topic_of(scada_.mqtt, "DDATA", device.name), payload.finish(seq_++)};
+  return {topic_of(scada_->mqtt, "DDATA", device.name), payload.finish(seq_++)};
 }
 
 std::optional<std::uint32_t> Devices::find(const plant::TagName& name) const {
-  const auto found = by_name_.find({name.controller, st::upper(name.tag)});
-  return found != by_name_.end() ? std::optional(found->second) : std::nullopt;
+  const auto place = places_.find(name.controller);
+  if (place == places_.end()) return std::nullopt;
+  const Device& device = devices_[place->second];
+  if (device.by_name.empty()) {
+    for (const std::uint32_t tag : device.tags)
+      device.by_name[st::upper(scada_->tags[tag].name.tag)] = tag;
+  }
+  const auto found = device.by_name.find(st::upper(name.tag));
+  return found != device.by_name.end() ? std::optional(found->second) : std::nullopt;
 }
 
 std::optional<Devices::Form> Devices::born_as(const plant::TagName& name) const {
   const std::optional<std::uint32_t> tag = find(name);
   if (!tag || !devices_[metrics_[*tag].device].alive) return std::nullopt;
-  return Form{metrics_[*tag].elementary, metrics_[*tag].is_latin1};
+  return Form{metrics_[*tag].naming->second, metrics_[*tag].is_latin1};
 }
 
 bool Devices::any_dead() const {

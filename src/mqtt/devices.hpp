@@ -3,7 +3,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <memory>
+#include <set>
+#include <unordered_map>
 
 #include "mqtt/connection.hpp"
 #include "mqtt/payload.hpp"
@@ -16,7 +18,7 @@ class Devices {
   using Readings = std::function<const stream::Reading&(std::uint32_t tag)>;
 
   /// `number` is the session's bdSeq.
-  Devices(plant::Scada scada, std::uint8_t number, Readings readings);
+  Devices(std::shared_ptr<const plant::Scada> scada, std::uint8_t number, Readings readings);
 
   void note_change(std::uint32_t tag);
   void ask_rebirth() { born_ = false; }
@@ -32,15 +34,18 @@ class Devices {
   /// What SCADA goes by. Nothing while its device is dead.
   [[nodiscard]] std::optional<Form> born_as(const plant::TagName& name) const;
   [[nodiscard]] bool any_dead() const;
-  [[nodiscard]] const plant::Scada& scada() const { return scada_; }
+  [[nodiscard]] const plant::Scada& scada() const { return *scada_; }
+  /// It must have the same tags. The one before can then be freed.
+  void follow(std::shared_ptr<const plant::Scada> scada) { scada_ = std::move(scada); }
 
  private:
+  /// Of a type: as it is declared, and the elementary one.
+  using Naming = std::pair<std::string, std::string>;
   struct Metric {
     std::uint32_t device = 0;
     DataType type = DataType::unknown;
     /// As in its birth. Types that Sparkplug does not tell apart may differ in their unit.
-    std::string declared;
-    std::string elementary;
+    const Naming* naming = nullptr;
     /// As last published.
     stream::Quality quality = stream::Quality::stale;
     Duration time{};
@@ -52,6 +57,8 @@ class Devices {
     std::vector<std::uint32_t> tags;
     std::vector<std::uint32_t> changed;
     bool alive = false;
+    /// By the tag in upper case. Its first command fills it, so that a birth need not.
+    mutable std::unordered_map<std::string, std::uint32_t> by_name;
   };
 
   [[nodiscard]] bool in_sight(const Device& device) const;
@@ -60,13 +67,14 @@ class Devices {
   Message birth(Device& device, Duration time);
   Message data(const Device& device, Duration time);
 
-  plant::Scada scada_;
+  std::shared_ptr<const plant::Scada> scada_;
   std::uint8_t number_;
   Readings readings_;
   std::vector<Metric> metrics_;
   std::vector<Device> devices_;
-  /// By the controller, and the tag in upper case.
-  std::map<std::pair<std::string, std::string>, std::uint32_t> by_name_;
+  std::unordered_map<std::string, std::uint32_t> places_;
+  /// All that metrics have had.
+  std::set<Naming> namings_;
   bool born_ = false;
   std::uint8_t seq_ = 0;
 };

@@ -99,7 +99,7 @@ void Session::follow_plant() {
   const stream::Description before = std::exchange(description_, std::move(next));
   const plant::Scada& scada = description_.plant->scada;
   if (devices_ && (before.plant == description_.plant || same_tags(devices_->scada(), scada)))
-    return;
+    return devices_->follow({description_.plant, &scada});
   if (!former_) former_ = std::move(devices_);
   std::vector<plant::TagName> names;
   names.reserve(scada.tags.size());
@@ -110,7 +110,7 @@ void Session::follow_plant() {
       subscription_.emplace([this] { return source_().plant; }, std::move(names), mqtt_.interval,
                             nullptr, stream::Subscription::For::host);
   devices_.emplace(
-      scada,
+      std::shared_ptr<const plant::Scada>(description_.plant, &scada),
       number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });
   unechoed_births_.clear();
   births_.clear();

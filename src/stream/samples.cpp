@@ -97,13 +97,22 @@ Sample read_sample(const Json& json) {
 
 }  // namespace
 
+std::string encode(const Order::Item& item) {
+  std::string out = R"({"controller":)";
+  append_quoted(out, item.controller);
+  out += R"(,"tags":[)";
+  for (const std::string& tag : item.tags) append_quoted(out.back() == '[' ? out : out += ',', tag);
+  return out += "]}";
+}
+
+std::string encode_order(Duration interval, std::string_view items) {
+  return fmt::format(R"({{"interval":{},"items":[{}]}})", interval.count(), items);
+}
+
 std::string encode(const Order& order) {
-  Json items = Json::array();
-  for (const Order::Item& item : order.items) {
-    items.push_back({{"controller", item.controller}, {"tags", item.tags}});
-  }
-  return Json{{"interval", order.interval.count()}, {"items", std::move(items)}}.dump(
-      -1, ' ', false, Json::error_handler_t::replace);
+  std::string items;
+  for (const Order::Item& item : order.items) (items += items.empty() ? "" : ",") += encode(item);
+  return encode_order(order.interval, items);
 }
 
 std::string encode(const Line& line) {

@@ -68,6 +68,9 @@ struct Line {
 };
 
 std::string encode(const Order& order);
+/// The same in two steps, for an item that goes to several hosts. `items` has commas between them.
+std::string encode(const Order::Item& item);
+std::string encode_order(Duration interval, std::string_view items);
 /// With its line break.
 std::string encode(const Line& line);
 /// Each throws InputError.

@@ -32,8 +32,7 @@ constexpr Duration kTimePerNameByte = 200us;
 /// has queued up behind a stall, and keeps two clocks from drifting apart.
 constexpr Duration kLongestLag = 300ms;
 constexpr Duration kShortestLife = 3s;
-static_assert(plant::kMaxExposedBytes == client::kMaxTagBytes &&
-              plant::kMaxExposedNameBytes == client::kMaxValueBytes);
+static_assert(plant::kMaxExposedBytes == client::kMaxTagBytes);
 constexpr int kOk = 200;
 constexpr int kUnauthorized = 401;
 
@@ -50,9 +49,9 @@ class Subscription::Merger {
         whom_(whom) {
     follow(source_());
     for (const Leg& leg : legs_) {
-      if (leg.order.size() <= client::kMaxValueBytes) continue;
+      if (leg.order.size() <= plant::kMaxTagListBytes) continue;
       throw InputError(
-          fmt::format("the names of one host's tags may take {} MB", client::kMaxValueBytes >> 20));
+          fmt::format("the names of one host's tags may take {} MB", plant::kMaxTagListBytes >> 20));
     }
     read_credentials();
   }
@@ -122,7 +121,6 @@ class Subscription::Merger {
     std::unordered_map<std::string_view, const plant::Controller*> controllers;
     for (const plant::Controller& each : plant_->controllers) controllers[each.name] = &each;
     std::vector<Leg> legs(plant_->hosts.size());
-    std::vector<Order> orders(legs.size(), {interval_});
     for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
       const Board::Group& group = board.groups()[index];
       const plant::Controller* controller = controllers[group.controller];
@@ -130,14 +128,15 @@ class Subscription::Merger {
       board.set_life(index, 2 * interval_ + 3 * controller->period + kGrace);
       Order::Item item{group.controller};
       for (const std::uint32_t tag : group.tags) item.tags.push_back(tags[tag].tag);
+      const std::string text = encode(item);
       for (const std::uint32_t host : controller->seats) {
-        orders[host].items.push_back(item);
+        (legs[host].order += legs[host].groups.empty() ? "" : ",") += text;
         legs[host].groups.push_back(index);
       }
     }
     for (std::size_t host = 0; host < legs.size(); ++host) {
       legs[host].address = plant_->hosts[host].address;
-      legs[host].order = encode(orders[host]);
+      legs[host].order = encode_order(interval_, legs[host].order);
     }
     // A client reads the plant again while it is stale, as when its first sample is on a slow link.
     const auto is_alike = [](const Leg& one, const Leg& other) {

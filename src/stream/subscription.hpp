@@ -14,7 +14,7 @@ namespace vplc::stream {
 inline constexpr Duration kDefaultInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kShortestInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kLongestInterval = std::chrono::seconds(60);
-inline constexpr std::size_t kMaxTags = 100'000;
+inline constexpr std::size_t kMaxTags = 250'000;
 
 /// Gives the plant that is in effect, and the same pointer while that stays. Thread-safe.
 using PlantSource = std::function<std::shared_ptr<const plant::Plant>()>;

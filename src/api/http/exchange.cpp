@@ -1,5 +1,6 @@
 #include "api/http/exchange.hpp"
 
+#include <fmt/core.h>
 #include <poll.h>
 #include <strings.h>
 
@@ -10,7 +11,6 @@
 #include "api/response.hpp"
 #include "base/error.hpp"
 #include "base/number.hpp"
-#include "client/call.hpp"
 #include "client/limits.hpp"
 #include "net/tcp_peer.hpp"
 #include "os/memory.hpp"
@@ -73,16 +73,16 @@ Exchange::Exchange(RequestHead head, int socket, std::string peer, std::function
 void Exchange::answer(const HttpHandler& handler) {
   // Otherwise each thread would keep the memory of a large body's copies for good.
   std::optional<os::MappedBlocks> mapped;
-  const auto take_body = [&] {
+  const auto take_body = [&](std::size_t most_bytes) {
     if (length_ >= os::MappedBlocks::kLeastBytes) mapped.emplace();
-    return read_body();
+    return read_body(most_bytes);
   };
   try {
     conclude(handler({.method = head_.method,
                       .path = head_.path,
                       .header = [&](const char* name) { return value_of(head_.headers, name); },
                       .query = [&](const char* name) { return value_of(head_.query, name); },
-                      .read_body = take_body,
+                      .read_up_to = take_body,
                       .connection = *this}));
   } catch (const std::exception& error) {
     conclude(internal_error(error.what()));
@@ -103,11 +103,12 @@ void Exchange::conclude(HttpResponse response) {
   wake_();
 }
 
-std::string Exchange::read_body() {
+std::string Exchange::read_body(std::size_t most_bytes) {
   if (!length_ || !value_of(head_.headers, "Content-Encoding").empty())
     throw InputError("send the value uncompressed, with a Content-Length");
   const std::size_t length = *length_;
-  client::check_value_size(length);
+  if (length > most_bytes)
+    throw InputError(fmt::format("a value may be at most {} bytes of text", most_bytes));
   std::unique_lock lock(mutex_);
   if (!std::exchange(body_wanted_, true) && socket_ >= 0) {
     body_.reserve(length);

@@ -47,7 +47,7 @@ class Exchange final : public Connection, public std::enable_shared_from_this<Ex
  private:
   class Promise;
 
-  std::string read_body();
+  std::string read_body(std::size_t most_bytes);
   void conclude(HttpResponse response);
 
   const RequestHead head_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_map>
+#include <utility>
 
 #include "base/error.hpp"
 #include "plant/description/read_mqtt.hpp"
@@ -13,7 +15,8 @@
 namespace vplc::plant {
 namespace {
 
-constexpr std::size_t kMaxExposedTags = 100'000;
+constexpr std::size_t kMaxExposedTags = 250'000;
+constexpr std::size_t kMaxExposedTagsAt0_7 = 100'000;
 constexpr std::uint16_t kModbusPort = 502;
 
 /// The addresses of one Modbus table that are taken, each with the line that took it.
@@ -84,6 +87,33 @@ void read_momentary(const Value& value, Level rules, Exposed& exposed) {
   if (exposed.momentary && !exposed.writable) value.refuse("'momentary' needs 'writable = true'");
 }
 
+[[noreturn]] void refuse(const Plant& plant, const Exposed& exposed, std::string_view cause) {
+  throw InputError(fmt::format("{}:{}: {}", plant.file.string(), exposed.source_line, cause));
+}
+
+void check_count(const Scada& scada, Level rules) {
+  if (scada.tags.size() > kMaxExposedTags)
+    throw InputError(fmt::format("at most {} tags can be exposed", kMaxExposedTags));
+  if (scada.tags.size() <= kMaxExposedTagsAt0_7 || rules >= Level::k0_8) return;
+  throw InputError(fmt::format(
+      "at most {} tags can be exposed at level {}. Finish the upgrade first: see `vplc upgrade`",
+      kMaxExposedTagsAt0_7, name_of(rules)));
+}
+
+void refuse_repeats(const Plant& plant) {
+  std::unordered_map<std::string_view, std::vector<const Exposed*>> by_controller;
+  for (const Exposed& each : plant.scada.tags) by_controller[each.name.controller].push_back(&each);
+  for (const Controller& controller : plant.controllers) {
+    std::unordered_map<std::string, std::uint32_t> lines;
+    for (const Exposed* each : by_controller[controller.name]) {
+      const auto [entry, fresh] = lines.try_emplace(st::upper(each->name.tag), each->source_line);
+      if (fresh) continue;
+      refuse(plant, *each,
+             fmt::format("{} is already exposed on line {}", each->name.full(), entry->second));
+    }
+  }
+}
+
 }  // namespace
 
 Scada read_scada(const Table& document, const Plant& plant) {
@@ -108,35 +138,35 @@ Scada read_scada(const Table& document, const Plant& plant) {
     for (const Value& name : names) {
       exposed.name.tag = name.text();
       exposed.source_line = name.line();
-      if (exposed.momentary) scada.momentary.push_back(scada.tags.size());
+      if (TagNames::is_pattern(exposed.name.tag)) {
+        name.require_rules(plant.rules, Level::k0_8);
+        if (exposed.modbus != ModbusPlace{}) name.refuse("a Modbus address is for one tag");
+      }
       scada.tags.push_back(exposed);
-    }
-    if (scada.tags.size() > kMaxExposedTags) {
-      value.refuse(fmt::format("at most {} tags can be exposed", kMaxExposedTags));
     }
   }
   return scada;
 }
 
 void find_exposed_controllers(Plant& plant) {
-  if (plant.scada.tags.empty()) return;
+  Scada& scada = plant.scada;
+  if (scada.tags.empty()) return;
   const TagNames names(plant);
-  std::map<std::pair<std::string, std::string>, std::uint32_t> lines;
-  for (Exposed& exposed : plant.scada.tags) {
+  for (Exposed& exposed : std::exchange(scada.tags, {})) {
     try {
-      exposed.name = names.split(exposed.name.tag);
-      const auto [entry, fresh] = lines.try_emplace(
-          {exposed.name.controller, st::upper(exposed.name.tag)}, exposed.source_line);
-      if (fresh) continue;
-      throw InputError(
-          fmt::format("{} is already exposed on line {}", exposed.name.full(), entry->second));
+      for (TagName& name : names.expand(std::exchange(exposed.name.tag, {}))) {
+        if (exposed.momentary) scada.momentary.push_back(scada.tags.size());
+        scada.tags.emplace_back(exposed).name = std::move(name);
+      }
+      check_count(scada, plant.rules);
     } catch (const InputError& error) {
-      throw InputError(
-          fmt::format("{}:{}: {}", plant.file.string(), exposed.source_line, error.what()));
+      refuse(plant, exposed, error.what());
     }
   }
-  std::ranges::stable_sort(plant.scada.momentary, {}, [&](std::uint32_t place) {
-    return std::string_view(plant.scada.tags[place].name.controller);
+  scada.tags.shrink_to_fit();
+  refuse_repeats(plant);
+  std::ranges::stable_sort(scada.momentary, {}, [&](std::uint32_t place) {
+    return std::string_view(scada.tags[place].name.controller);
   });
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <fnmatch.h>
 
+#include <unordered_map>
+
 #include "base/error.hpp"
 #include "st/links.hpp"
 #include "st/presses.hpp"
@@ -47,6 +49,11 @@ void check_momentary(const Controller& controller, const st::Program& program, c
   }
 }
 
+/// Hosts of 0.7.0 read no longer list than a value may be.
+std::size_t most_name_bytes(const Plant& plant) {
+  return plant.rules >= Level::k0_8 ? kMaxTagListBytes : 2U << 20;
+}
+
 /// Adds up what the tags that are served ask of each controller and host.
 class Demand {
  public:
@@ -65,9 +72,9 @@ class Demand {
     const Controller& controller = plant_.controllers[index];
     const std::size_t heading = named_.insert(index).second ? controller.name.size() + kFraming : 0;
     for (const std::uint32_t host : controller.seats) {
-      if ((names_[host] += heading + name.size() + kBetweenNames) <= kMaxExposedNameBytes) continue;
+      if ((names_[host] += heading + name.size() + kBetweenNames) <= most_name_bytes(plant_)) continue;
       throw InputError(fmt::format("the exposed names of {}'s controllers may take {} MB",
-                                   plant_.hosts[host].name, kMaxExposedNameBytes >> 20));
+                                   plant_.hosts[host].name, most_name_bytes(plant_) >> 20));
     }
   }
 
@@ -99,9 +106,14 @@ TagName TagNames::split(std::string_view name) const {
   throw InputError(fmt::format("'{:.100}' is not of the form CONTROLLER.TAG", name));
 }
 
+bool TagNames::is_pattern(std::string_view name) {
+  const std::size_t dot = name.find('.');
+  return dot != std::string_view::npos && name.find('*') < dot;
+}
+
 std::vector<TagName> TagNames::expand(std::string_view pattern) const {
+  if (!is_pattern(pattern)) return {split(pattern)};
   const std::size_t dot = pattern.find('.');
-  if (dot == std::string_view::npos || pattern.find('*') > dot) return {split(pattern)};
   const std::string wanted(pattern.substr(0, dot));
   std::vector<TagName> names;
   for (const Controller& controller : plant_.controllers) {
@@ -119,21 +131,24 @@ void check_exposed(const Plant& plant,
   const bool is_for_opc_ua =
       plant.scada.mqtt.port == 0 &&
       std::ranges::count(plant.scada.tags, ModbusPlace{}, &Exposed::modbus) != 0;
+  const std::size_t most_list_bytes = most_name_bytes(plant);
   std::size_t list_bytes = 0;
+  std::unordered_map<std::string_view, std::uint32_t> indexes;
+  for (const Controller& each : plant.controllers) indexes.emplace(each.name, indexes.size());
   for (const Exposed& exposed : plant.scada.tags) {
     try {
-      const std::uint32_t index = plant.controller_index(exposed.name.controller);
+      const std::uint32_t index = indexes.at(exposed.name.controller);
       const st::Tag tag = programs[index]->find_tag(exposed.name.tag);
       check_use(exposed, *programs[index], tag);
       if (exposed.momentary) check_momentary(plant.controllers[index], *programs[index], tag);
       if (plant.scada.mqtt.port != 0 || exposed.modbus != ModbusPlace{})
         demand.add(index, exposed.name.tag, tag);
       list_bytes += exposed.name.full().size() + 1;
-      if (is_for_opc_ua && list_bytes > kMaxExposedNameBytes) {
+      if (is_for_opc_ua && list_bytes > most_list_bytes) {
         throw InputError(
             fmt::format("the exposed names may take {} MB in all, or OPC UA could serve none. "
                         "Expose fewer, or whole arrays",
-                        kMaxExposedNameBytes >> 20));
+                        most_list_bytes >> 20));
       }
       if (is_for_opc_ua && exposed.modbus == ModbusPlace{})
         demand.add_name(index, exposed.name.tag);

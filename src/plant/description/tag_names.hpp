@@ -9,7 +9,7 @@ namespace vplc::plant {
 
 /// These follow from the limits of a subscription, through which exposed tags are served.
 inline constexpr std::size_t kMaxExposedBytes = 256U << 10;
-inline constexpr std::size_t kMaxExposedNameBytes = 2U << 20;
+inline constexpr std::size_t kMaxTagListBytes = 16U << 20;
 
 /// `plant` must outlive it.
 class TagNames {
@@ -21,6 +21,7 @@ class TagNames {
   /// The same, but a * before the first dot stands for any characters, and gives a name for each
   /// controller that matches.
   [[nodiscard]] std::vector<TagName> expand(std::string_view pattern) const;
+  static bool is_pattern(std::string_view name);
 
  private:
   const Plant& plant_;
