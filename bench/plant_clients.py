@@ -82,24 +82,31 @@ def printing(words: list[str]) -> Iterator[list[tuple[float, bytes]]]:
             reader.join()
 
 
-def changes_in_json(came: float, line: bytes) -> Iterator[Change | None]:
+def changes_in_json(lines: Iterator[tuple[float, bytes]]) -> Iterator[Change | None]:
     """None stands for a value that is not good."""
-    said = json.loads(line)
-    sampled = datetime.datetime.fromisoformat(said["time"]).timestamp()
-    for each in said["changes"]:
-        is_good = each["quality"] == "good"
-        yield Change(came, sampled, said["controller"], each["tag"], each["value"]) \
-            if is_good else None
+    for came, line in lines:
+        said = json.loads(line)
+        sampled = datetime.datetime.fromisoformat(said["time"]).timestamp()
+        for each in said["changes"]:
+            change = Change(came, sampled, said["controller"], each["tag"], each["value"])
+            yield change if each["quality"] == "good" else None
 
 
-def changes_in_sparkplug(came: float, line: bytes) -> Iterator[Change | None]:
-    topic, payload = line.decode().split(" ")
-    _, _, kind, _, *device = topic.split("/")
-    if kind in ("DBIRTH", "DDATA"):
-        for each in Payload.FromString(bytes.fromhex(payload)).metrics:
-            yield Change(came, each.timestamp / 1000, device[0], each.name, each.int_value)
-    elif kind == "DDEATH":
-        yield None
+def changes_in_sparkplug(lines: Iterator[tuple[float, bytes]]) -> Iterator[Change | None]:
+    """A message is a line with its topic and length, and then so many bytes and a line break."""
+    for came, heading in lines:
+        topic, length = heading.decode().split(" ")
+        payload = bytearray()
+        for came, line in lines:
+            payload += line
+            if len(payload) > int(length):
+                break
+        _, _, kind, _, *device = topic.split("/")
+        if kind == "DDEATH":
+            yield None
+        if kind in ("DBIRTH", "DDATA") and len(payload) > int(length):
+            for each in Payload.FromString(bytes(payload[:-1])).metrics:
+                yield Change(came, each.timestamp / 1000, device[0], each.name, each.int_value)
 
 
 def summary(timed: list[tuple[float, float]], deaths: list[float]) -> str:
@@ -154,7 +161,7 @@ def callers(folder: Path, options: argparse.Namespace, write: bool) -> list[list
 
 def subscriber(site: Site, patterns: list[str], client: str) -> list[str]:
     if client == "mqtt":
-        return ["mosquitto_sub", "-h", NET + "2", "-t", "spBv1.0/#", "-F", "%t %x"]
+        return ["mosquitto_sub", "-h", NET + "2", "-t", "spBv1.0/#", "-F", r"%t %l\n%p"]
     if client == "command":
         return [site.vplc, "subscribe", str(site.file), *patterns, "--json"]
     names = site.file.with_name("names")
@@ -205,7 +212,7 @@ def measure(site: Site, patterns: list[str], options: argparse.Namespace) -> Non
             time.sleep(options.seconds / 2 / options.kills)
         memory = sorted(mb for _, mb in use_of(site))
     parse = changes_in_sparkplug if options.client == "mqtt" else changes_in_json
-    told = [each for came, line in lines if line.endswith(b"\n") for each in parse(came, line)]
+    told = list(parse(each for each in lines if each[1].endswith(b"\n")))
     changes = [each for each in told if each]
     first: dict[tuple[str, str], float] = {}
     for each in changes:
@@ -232,7 +239,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch, contextlib.ExitStack() as stack:
         folder = Path(scratch)
         patterns = write_plant(folder, options)
-        stack.callback(Broker(folder, NET + "2", "allow_anonymous true").stop)
+        stack.callback(Broker(folder, NET + "2", "allow_anonymous true\nmax_queued_messages 0").stop)
         site = Site(folder)
         stack.callback(site.cut_the_power)
         site.prepare()

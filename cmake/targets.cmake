@@ -43,6 +43,9 @@ function(vplc_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main
                                              ${test_UNPARSED_ARGUMENTS})
+  if(VPLC_SANITIZE)
+    target_compile_options(${name}_test PRIVATE -Og) # It builds in two thirds of the time.
+  endif()
   set(properties "")
   if(test_REAL)
     set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${VPLC_ISOLATE})

@@ -28,6 +28,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |
 | Clients | A call happens once, and only hosts make its id | [Calls](calls.md), [ids](ids.md), [the order of changes](order-of-changes.md) |
 | | A pulse is a property of its tag, and panels have one rule for conflicts | [Presses](presses.md), [panels](panel-conflicts.md) |
+| | A subscription holds a whole plant, and exposed tags may be patterns | [Many tags](many-tags.md) |
 | | The status says only what it has evidence for | [Proven status](proven-status.md) |
 | Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [simulated devices](device-simulator.md), [the audit](audit.md) |
 | | Tests wait for conditions, and CI starves no plant | [Steady tests](steady-tests.md), [CI in phases](ci-in-phases.md), [tests that changed](changed-tests.md) |

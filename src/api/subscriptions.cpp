@@ -103,7 +103,8 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
                                                      client::kMaxLongLists));
   }
   std::optional<Turn> huge_turn;
-  if (length > client::kMaxValueBytes && !huge_turn.emplace(huge_lists_[request.path == kChangesPath], 1).granted()) {
+  if (length > client::kMaxValueBytes &&
+      !huge_turn.emplace(huge_lists_[request.path == kChangesPath], 1).granted()) {
     return respond(client::Result::busy, fmt::format("a host reads one list of over {} MB at once",
                                                      client::kMaxValueBytes >> 20));
   }
@@ -121,8 +122,8 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
               [=](Stream& out, const std::stop_token& stop) { send_samples(*sampler, out, stop); };
         });
   }
-  const std::string text = request.method == "GET" ? request.query("tags")
-                                                   : request.read_up_to(plant::kMaxTagListBytes);
+  const std::string text =
+      request.method == "GET" ? request.query("tags") : request.read_up_to(plant::kMaxTagListBytes);
   const std::string names(plain_text(text, "the list of tags"));
   const std::shared_ptr<const plant::Plant> plant = whole_();
   std::size_t count = 0;

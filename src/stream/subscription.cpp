@@ -50,8 +50,8 @@ class Subscription::Merger {
     follow(source_());
     for (const Leg& leg : legs_) {
       if (leg.order.size() <= plant::kMaxTagListBytes) continue;
-      throw InputError(
-          fmt::format("the names of one host's tags may take {} MB", plant::kMaxTagListBytes >> 20));
+      throw InputError(fmt::format("the names of one host's tags may take {} MB",
+                                   plant::kMaxTagListBytes >> 20));
     }
     read_credentials();
   }

@@ -17,7 +17,7 @@ class OneRequest final : public Connection {
   const std::string& serve(Service& service) {
     const Listener listener({INADDR_LOOPBACK, 0}, [&](const HttpRequest& real) {
       return service.answer(
-          {real.method, real.path, real.header, real.query, real.read_body, *this});
+          {real.method, real.path, real.header, real.query, real.read_up_to, *this});
     });
     RawClient client(listener.address());
     client.send(request_);

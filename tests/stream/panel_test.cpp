@@ -108,10 +108,56 @@ TEST_F(ExposedLimits, AStopValueMustBeOneThatAPanelCanWrite) {
 TEST_F(ExposedLimits, WhatNoSubscriptionCanServeIsRefused) {
   check("A : ARRAY[1..65536] OF DINT", "'p.A'");
   EXPECT_THAT([&] { check("A : ARRAY[0..65536] OF DINT", "'p.A'"); }, plant::refuses("256 KB"));
-  const std::string name(100, 'A');
+  const std::string name(250, 'A');
   std::string tags;
-  for (int at = 0; at < 20'000; ++at) tags += fmt::format("'p.{}[{}]',\n", name, at);
-  EXPECT_THAT([&] { check(name + " : ARRAY[0..20000] OF SINT", tags); }, plant::refuses("2 MB"));
+  for (int at = 0; at < 66'000; ++at) tags += fmt::format("'p.{}[{}]',\n", name, at);
+  EXPECT_THAT([&] { check(name + " : ARRAY[0..66000] OF SINT", tags); }, plant::refuses("16 MB"));
+}
+
+class ExposedPatterns : public plant::Scratch {
+ protected:
+  plant::Scada read(const std::string& tables, int controllers = 2) {
+    write_file(folder_ / "p.st", "");
+    std::string text = "host = {name = 'a', address = '127.0.0.1:4000'}\nmodbus_server = {}\n";
+    text += tables + "\n[[controller]]\nname = 'tank'\nperiod = '1s'\nprogram = 'p.st'\n";
+    for (int at = controllers; at > 0; --at)
+      text += fmt::format("[[controller]]\nname = 'l{}'\nperiod = '1s'\nprogram = 'p.st'\n", at);
+    return described(text).scada;
+  }
+};
+
+TEST_F(ExposedPatterns, GiveATagForEachControllerThatMatches) {
+  const plant::Scada scada =
+      read("expose = [{tag = '*.Level'}, {tag = 'l*.Start', writable = true, momentary = true}]");
+  std::vector<std::string> names;
+  for (const plant::Exposed& each : scada.tags) names.push_back(each.name.full());
+  EXPECT_THAT(names,
+              testing::ElementsAre("tank.Level", "l2.Level", "l1.Level", "l2.Start", "l1.Start"));
+  EXPECT_THAT(scada.momentary, testing::ElementsAre(4, 3));
+}
+
+TEST_F(ExposedPatterns, AreRefusedWhereTheyCannotBeMeant) {
+  EXPECT_THAT([&] { read("expose = {tag = 'x*.Run'}"); }, plant::refuses("no controller matches"));
+  EXPECT_THAT([&] { read("expose = {tag = 'l*.Run', coil = 0}"); }, plant::refuses("for one tag"));
+  EXPECT_THAT([&] { read("expose = [{tag = 'l1.RUN', writable = true}, {tag = '*.Run'}]"); },
+              plant::refuses("l1.Run is already exposed on line 3"));
+}
+
+TEST_F(ExposedPatterns, WaitForTheCommitOfAnUpgrade) {
+  read("expose = {tag = '*.Level'}");
+  const auto before_the_commit = [file = folder_ / "plant.toml"] {
+    plant::load_text(file, read_file(file, 1000), plant::every_controller, plant::resolve_by_system,
+                     Level::k0_7);
+  };
+  EXPECT_THAT(before_the_commit, plant::refuses("needs level 0.8"));
+}
+
+TEST_F(ExposedPatterns, CountTowardsTheLimit) {
+  std::string tags;
+  for (int at = 0; at < 2500; ++at) tags += fmt::format("'l*.V{}',", at);
+  EXPECT_EQ(read("expose = {tag = [" + tags + "]}", 100).tags.size(), 250'000);
+  EXPECT_THAT([&] { read("expose = {tag = [" + tags + "'tank.V']}", 100); },
+              plant::refuses("at most 250000"));
 }
 
 }  // namespace

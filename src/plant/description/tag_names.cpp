@@ -72,7 +72,8 @@ class Demand {
     const Controller& controller = plant_.controllers[index];
     const std::size_t heading = named_.insert(index).second ? controller.name.size() + kFraming : 0;
     for (const std::uint32_t host : controller.seats) {
-      if ((names_[host] += heading + name.size() + kBetweenNames) <= most_name_bytes(plant_)) continue;
+      if ((names_[host] += heading + name.size() + kBetweenNames) <= most_name_bytes(plant_))
+        continue;
       throw InputError(fmt::format("the exposed names of {}'s controllers may take {} MB",
                                    plant_.hosts[host].name, most_name_bytes(plant_) >> 20));
     }

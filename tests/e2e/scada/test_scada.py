@@ -115,7 +115,7 @@ class SubscriptionTest(ScadaCase):
         for token, tags, query, status in (("wrong", "line.Count", "", 401),
                                            (self.token, "", "", 400),
                                            (self.token, "lime.Count", "", 400),
-                                           (self.token, "line.Count;" * 100_001, "", 400),
+                                           (self.token, "line.Count;" * 250_001, "", 400),
                                            (self.token, "line.Count", "?interval=1ms", 400)):
             with open_stream(self.hosts["host1"], token, tags, query) as answer:
                 self.assertEqual(answer.status, status, tags[:20] + query)

@@ -107,10 +107,16 @@ class RoomTest(StreamCase):
             with open_of(count) as answer:
                 return answer.status
 
-        with open_of(100_000) as first, open_of(100_000) as second:
+        with open_of(125_000) as first, open_of(125_000) as second:
             self.assertEqual([first.status, second.status, status_of(5000), status_of(1000)],
                              [200, 200, 429, 200])
         self.wait_for(lambda: status_of(5000) == 200, "room")
+
+    def test_one_stream_takes_all_the_room_and_more_names_than_a_value_has_text(self):
+        names = "line.Tank.High;" * 250_000
+        with open_stream(self.hosts[0], self.token, names, "?interval=60s") as answer:
+            self.assertEqual(answer.status, 200)
+            self.wait_for(lambda: len(json.loads(answer.readline())["changes"]) == 250_000, "all")
 
     def test_a_large_value_comes_once_there_is_room_for_it(self):
         host = addresses_of(self.plant)[self.primary_of("line")]
@@ -120,7 +126,7 @@ class RoomTest(StreamCase):
                 each["quality"] for each in json.loads(answer.readline())["changes"]], wanted)
 
         def open_large():
-            return open_stream(host, self.token, "line.Lamp;" * 100_000, "?interval=60s")
+            return open_stream(host, self.token, "line.Lamp;" * 125_000, "?interval=60s")
 
         with open_large(), open_large():
             table = self.enterContext(open_stream(host, self.token, "line.Table"))

@@ -1,0 +1,49 @@
+# A plant's worth of tags
+
+## The problem
+
+SCADA at a plant of 600 controllers follows about 200,000 tags. A subscription and the exposed tags ended at 100,000, with 2 MB of names, and each name had to be listed. A Python client had also seen writes take 1.6 s at the 99th percentile with no fault, and 516 ms as a median at a kill.
+
+## The measure
+
+`bench/plant_clients.py` runs 500 controllers at 100 ms with 400 tags each. A tenth of the tags change each second, and five hot controllers change all of theirs in each scan, which makes 40,000 changes a second. Each value is the clock of the scan that changed it. Sixteen `curl` processes write and read ten times a second each, half of that to the hot controllers. A death is a frozen host, and counts for 5 s.
+
+The limit of a delay is the sampling interval of 100 ms. That of a write is one period and a half, since it waits for a scan and for that scan's release.
+
+## What it showed
+
+These runs had 12 hosts on a machine at a load of 80 to 110. Times are the median and the 99th percentile, in ms.
+
+| With only the limits raised | Calm | In a death |
+|---|---|---|
+| `vplc subscribe` | 23, 78 | 25, 86 |
+| HTTP | 22, 66 | 23, 61 |
+| MQTT, with the node's host as the victim | 26, 358 | **2,436, 6,035** |
+| Writes | 66, 149 | 67, 132 |
+| Reads | 60, 110 | 56, 147 |
+
+**The long tail of writes was the Python client's.** The slowest native write took 422 ms in a death. Streams were at their limit too. The gap was the MQTT node's successor.
+
+It builds its subscription on the thread that also renews its claim. That took about 1 s of CPU, so on a starved machine it lost the claim before it was born, and three hosts built at once.
+
+| Change | What it did |
+|---|---|
+| Each controller's names are encoded once, and not for each seat through a JSON tree | The serialiser and its trees had been a fifth of the node's samples |
+| The index of names is built for a device at its first command | Its map had been a seventh |
+| The node shares the description's tags, and metrics share the names of their types | The node's peak fell from 277 to 242 MB |
+
+They were not timed apart. With all three, NDEATH comes 1.98 s after the freeze, NBIRTH at 2.9 s, and the last birth at 3.3 s. The 99th percentile in the node's death was 3,005 and 2,920 ms, and 151 ms if another host died.
+
+OPC UA served 200,000 items with a median age of 237 ms and a 99th percentile of 458, in 1.9 GB and 0.79 cores, after a start of 13 s. It delivered 12,200 of 20,000 changes a second, and skipped the samples between. That was one run of `bench/opcua.py --items 200000 --controllers 50 --changing 0.01`, with no death.
+
+## Wrong guesses
+
+- **That births were slow.** They took 1.3 s, but that was `mosquitto_sub` printing hex. In binary they take 0.35 s.
+- **That vplc had skipped 1,872 changes.** Mosquitto had dropped them, since 500 births and their data pass its queue of 1,000 messages. The manual now says so.
+- **That 200,000 was a good limit.** The first plant that tried it had one setpoint more.
+
+## What stands in the way
+
+Two of the three seconds are the silence after which a node is replaced. A shorter one would cost needless births of 12 MB each. A deputy that keeps a warm subscription would save the third, for 100 MB on a second host. Neither is built.
+
+Every host holds all exposed tags, which took its peak from 69 to about 120 MB. With the reference load's 174 MB, the node would pass 256 MB.
