@@ -204,7 +204,8 @@ def measure(site: Site, patterns: list[str], options: argparse.Namespace) -> Non
         time.sleep(options.seconds / 2)
         cores = sorted((after[0] - first[0]) / (time.time() - began)
                        for first, after in zip(before, use_of(site)))
-        deaths, dead = [], []
+        deaths: list[float] = []
+        dead: list[int] = []
         for _ in range(options.kills):
             dead.append(victim_of(site, options.client, dead))
             deaths.append(time.time())
@@ -220,17 +221,17 @@ def measure(site: Site, patterns: list[str], options: argparse.Namespace) -> Non
     print(f"{options.client}: {judge(changes, began, deaths, options.hot)},",
           f"{len(told) - len(changes)} not good, all came in {max(first.values()):.1f} s")
     for name, outputs in calls.items():
-        answers = [(came, *line.split()) for output in outputs for came, line in output]
-        timed = [(came - float(took), float(took)) for came, _, took in answers]
+        answers = [(came, line.split()) for output in outputs for came, line in output]
+        timed = [(came - float(took), float(took)) for came, (_, took) in answers]
         print(f"{name}: {summary(timed, deaths)};",
-              f"{sum(status != b'200' for _, status, _ in answers)} failed")
+              f"{sum(status != b'200' for _, (status, _) in answers)} failed")
     print(f"Hosts, median and most: {cores[len(cores) // 2]:.2f} and {cores[-1]:.2f} cores,",
           f"{memory[len(memory) // 2]} and {memory[-1]} MB", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
-        description=__doc__, epilog="Times are the median, the 99th percentile and the last, in ms.")
+        description=__doc__, epilog="Times are the median, 99th percentile and last, in ms.")
     parser.add_argument("client", choices=("http", "command", "mqtt"))
     for name, default in dict(tags=200_000, controllers=500, hosts=30, hot=5, seconds=40, kills=2,
                               callers=8).items():
@@ -239,7 +240,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch, contextlib.ExitStack() as stack:
         folder = Path(scratch)
         patterns = write_plant(folder, options)
-        stack.callback(Broker(folder, NET + "2", "allow_anonymous true\nmax_queued_messages 0").stop)
+        broker = Broker(folder, NET + "2", "allow_anonymous true\nmax_queued_messages 0")
+        stack.callback(broker.stop)
         site = Site(folder)
         stack.callback(site.cut_the_power)
         site.prepare()
