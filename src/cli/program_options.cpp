@@ -18,6 +18,8 @@ std::vector<Argument> ProgramOptions::after(std::vector<Argument> own) {
        {"--order", &settings_["order"], "How the rungs of a plc.xml run: by file, or by position"},
        {"--strings", &settings_["strings"],
         "How CODESYS or TwinCAT stores text: windows-1252 or utf-8"},
+       {"--tag", &tags_, "Of a Logix export: an entry of `tags`, as Rack:I.Data=%ID0:DINT"},
+       {"--leave-out", &given.dialect.left_out, "A safety task that another controller runs"},
        {"--step-budget", &given.step_budget, "Loop rounds that one scan may take"}});
   return own;
 }
@@ -30,6 +32,11 @@ st::CompileOptions ProgramOptions::read() {
     } catch (const InputError& error) {
       throw InputError(fmt::format("--{} {}", setting, error.what()));
     }
+  }
+  for (const std::string& entry : tags_) {
+    const std::size_t sign = entry.find('=');
+    if (sign == std::string::npos) throw InputError("--tag needs a tag, a '=' and an address");
+    given.dialect.wired_tags.emplace_back(entry.substr(0, sign), entry.substr(sign + 1));
   }
   return given;
 }

@@ -20,6 +20,7 @@ class ProgramOptions {
 
  private:
   std::map<std::string, std::string> settings_{{"addresses", "bytes"}};
+  std::vector<std::string> tags_;
 };
 
 }  // namespace vplc::cli

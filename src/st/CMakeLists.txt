@@ -16,7 +16,8 @@ function(embed header namespace)
 endfunction()
 embed(embedded.hpp embedded
       library/blocks.st library/clocks.st library/counters.st library/pid.st
-      library/logix.st library/logix_pid.st runtime/logix.h runtime/codesys.h runtime/codesys_pc.h
+      library/logix.st library/logix_pid.st library/logix_process.st
+      runtime/logix.h runtime/codesys.h runtime/codesys_pc.h
       library/annex.st library/charts.st library/timers.st library/utilities.st
       runtime/abi.h runtime/prelude.h runtime/maths.h runtime/text.h runtime/calendar.h
       runtime/phases.h runtime/references.h runtime/ties.h runtime/wires.h runtime/words.h)

@@ -169,6 +169,8 @@ void require_one_program(const std::vector<Source>& sources, const CompileOption
   const auto exported = std::ranges::find_if(sources, logix::is_export, &Source::text);
   if (exported != sources.end() && sources.size() > 1)
     throw InputError(exported->name + ": a Logix export is a whole program, so give it alone");
+  if (exported == sources.end() && !options.dialect.left_out.empty())
+    throw InputError(sources[0].name + ": `leave_out` is for the safety task of a Logix export");
   if (exported == sources.end() && !options.dialect.wired_tags.empty())
     throw InputError(sources[0].name +
                      ": `tags` is for a Logix export; locate these variables with AT");

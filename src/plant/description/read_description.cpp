@@ -221,6 +221,7 @@ class Reader {
                                      "strings",
                                      "tags",
                                      "unwired",
+"leave_out",
                                      "initial",
                                      "standbys",
                                      "on_standby_loss",
@@ -290,6 +291,10 @@ class Reader {
       }
     }
     if (const auto tags = table.find("tags")) read_wired_tags(*tags, "", controller.dialect);
+    for (const Value& task : table.list("leave_out")) {
+      task.require_rules(plant_.rules, Level::k0_8);
+      controller.dialect.left_out.push_back(task.text());
+    }
     for (const Value& pattern : table.list("unwired")) controller.unwired.push_back(pattern.text());
     if (const auto cost = table.find("scan_cost")) {
       controller.scan_cost = cost->duration(Duration(1), kLongestPeriod);

@@ -21,21 +21,6 @@ bool has_word(std::string_view text, std::string_view word) {
   return false;
 }
 
-/// Each paragraph declares the name that is its second word, and may use those before it.
-std::string paragraphs_in_use(std::string_view paragraphs, const std::string& mentioned) {
-  std::string used;
-  while (!paragraphs.empty()) {
-    const std::size_t gap = paragraphs.rfind("\n\n");
-    const std::size_t start = gap == std::string_view::npos ? 0 : gap + 1;
-    const std::string_view paragraph = paragraphs.substr(start);
-    const std::string_view rest = paragraph.substr(paragraph.find(' ') + 1);
-    const std::string name = upper(rest.substr(0, rest.find_first_of(" \n")));
-    if (has_word(mentioned, name) || has_word(upper(used), name)) used.insert(0, paragraph);
-    paragraphs = paragraphs.substr(0, start);
-  }
-  return used;
-}
-
 std::string filled(std::string_view pattern, std::string_view suffix, std::string_view type,
                    std::string_view preset, std::string_view high) {
   return fmt::format(fmt::runtime(pattern), fmt::arg("suffix", suffix), fmt::arg("type", type),
@@ -62,6 +47,20 @@ std::string examples_meant(std::string_view mentioned) {
 }
 
 }  // namespace
+
+std::string paragraphs_in_use(std::string_view paragraphs, const std::string& mentioned) {
+  std::string used;
+  while (!paragraphs.empty()) {
+    const std::size_t gap = paragraphs.rfind("\n\n");
+    const std::size_t start = gap == std::string_view::npos ? 0 : gap + 1;
+    const std::string_view paragraph = paragraphs.substr(start);
+    const std::string_view rest = paragraph.substr(paragraph.find(' ') + 1);
+    const std::string name = upper(rest.substr(0, rest.find_first_of(" \n")));
+    if (has_word(mentioned, name) || has_word(upper(used), name)) used.insert(0, paragraph);
+    paragraphs = paragraphs.substr(0, start);
+  }
+  return used;
+}
 
 std::string standard_blocks(const std::vector<Source>& sources, CounterKinds kinds,
                             bool has_openplc_file) {

@@ -20,6 +20,10 @@ struct CounterKinds {
   bool operator==(const CounterKinds&) const = default;
 };
 
+/// Those that `mentioned`, which is in capitals, needs. Each paragraph declares the name that is its
+/// second word, and may use those before it.
+std::string paragraphs_in_use(std::string_view paragraphs, const std::string& mentioned);
+
 /// The standard function blocks in Structured Text, without the typed variants, such as CTU_DINT,
 /// that `sources` do not mention.
 std::string standard_blocks(const std::vector<Source>& sources, CounterKinds kinds,

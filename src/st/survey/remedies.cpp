@@ -36,12 +36,12 @@ bool is_of_safety(std::string_view problem) {
 
 /// For a message that names none itself.
 std::string_view usual_remedy(std::string_view problem, Kind kind) {
-  if (has_any(problem, {"MESSAGE", "instruction MSG"}))
+  if (has_any(problem, {"MESSAGE", "a message "}))
     return "exchange the data by a link (docs/links.md) or a device (docs/devices.md), and delete "
            "the message";
   if (has_any(problem, {"GSV of", "SSV of"}))
     return "use an ordinary tag in its place; docs/logix.md lists the attributes that there are";
-  if (has_any(problem, {"FaultProgram", "PowerLossProgram"}))
+  if (has_any(problem, {"PowerLossProgram"}))
     return "take the handler out of the project, and give the outputs safe values (docs/io.md)";
   if (is_of_safety(problem))
     return "this is a safety function, so it must stay on a safety controller";
@@ -85,7 +85,7 @@ Blocker blocker_for(const Findings::Error& error) {
   if (has_any(message, {"stand-in", "{stand_in"})) {
     kind = Kind::stand_in;
   } else if (has_any(message, {"--order", "--tool", "--strings", "controller's period",
-                               "several PROGRAMs", "`addresses`", "addresses = "})) {
+                               "several PROGRAMs", "`addresses`", "addresses = ", "`tags`", "`leave_out`"})) {
     kind = Kind::setting;
   } else if (error.is_unsupported ||
              has_any(message, {"not supported", "in the file of its block"}) ||

@@ -18,7 +18,8 @@ const Routine* optional_routine(const Scope& add_on, const std::string& name) {
   return is_on ? add_on.find_routine(name) : nullptr;
 }
 
-/// Those that a call gives, in order.
+}  // namespace
+
 std::vector<pugi::xml_node> required_parameters(const Scope& add_on) {
   std::vector<pugi::xml_node> all;
   for (const pugi::xml_node each : add_on.node.child("Parameters")) {
@@ -28,7 +29,15 @@ std::vector<pugi::xml_node> required_parameters(const Scope& add_on) {
   return all;
 }
 
-}  // namespace
+Expression Lowering::program_number() {
+  return is_in_add_on() && project_.tells_caller ? name(kCaller) : number(scope_.number);
+}
+
+Expression Lowering::task_rate() {
+  if (is_in_add_on()) return name(kRate);
+  const bool is_periodic = upper(attribute(scope_.task, "Type")) == "PERIODIC";
+  return number(is_periodic ? rate_of(scope_.task).count() / 1000 : 0);
+}
 
 const Routine& Lowering::subroutine() {
   const Routine* routine = texts().empty() ? nullptr : scope_.find_routine(texts()[0]);
@@ -162,6 +171,7 @@ void Lowering::call_add_on(const logix::Scope& add_on) {
                           std::back_inserter(afterwards));
       }
     }
+    if (project_.tells_caller) arguments.insert(arguments.end(), {program_number(), task_rate()});
     const auto run_all = [&](const Routine* first, const Routine* second) {
       if (first != nullptr) put(run(call(name(function_of(*first, pass_)), arguments)));
       if (second != nullptr) put(run(call(name(second->function), arguments)));

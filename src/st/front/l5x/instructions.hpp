@@ -21,6 +21,9 @@ struct Instruction {
   void (*lower)(Lowering& at) = nullptr;
   /// It is known only in an export that has axes.
   bool needs_axes = false;
+  /// FBD has it too, with a tag that holds all its inputs and outputs.
+  bool is_block = false;
+  Level since = Level::k0_7;
 };
 
 /// `name` is in capitals. Null if it is not supported.
@@ -32,6 +35,9 @@ std::vector<Instruction> timing_instructions();
 std::vector<Instruction> memory_instructions();
 std::vector<Instruction> file_instructions();
 std::vector<Instruction> motion_instructions();
+std::vector<Instruction> system_instructions();
+std::vector<Instruction> message_instructions();
+std::vector<Instruction> process_instructions();
 
 /// A rung may show a number for a member, such as PRE. It applies if the tag's saved value is 0.
 void note_preset(Lowering& at, const Value& owner, std::string_view member, std::size_t operand);

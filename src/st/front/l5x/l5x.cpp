@@ -5,11 +5,14 @@
 #include "st/embedded.hpp"
 #include "st/front/l5x/axes.hpp"
 #include "st/front/l5x/drawing.hpp"
-#include "st/front/l5x/lowering.hpp"
+#include "st/front/l5x/faults.hpp"
+#include "st/front/l5x/messages.hpp"
+#include "st/front/l5x/stated_tags.hpp"
 #include "st/front/l5x/tasks.hpp"
 #include "st/front/l5x/values.hpp"
 #include "st/front/text/literals.hpp"
 #include "st/front/text/parser.hpp"
+#include "st/library/blocks.hpp"
 #include "st/library/motion.hpp"
 
 namespace vplc::st::logix {
@@ -38,8 +41,8 @@ std::uint64_t bits_in(const DataType& type) {
 
 class Reader {
  public:
-  Reader(const XmlFile& xml, Diagnostics& diagnostics, syntax::Tree& tree, Level rules)
-      : project_(xml, diagnostics, rules), diagnostics_(diagnostics), tree_(tree) {}
+  Reader(const XmlFile& xml, Diagnostics& diagnostics, syntax::Tree& tree, const Dialect& dialect)
+      : project_(xml, diagnostics, dialect), diagnostics_(diagnostics), tree_(tree) {}
 
   Names read(const CompileOptions& options, std::vector<Passage>& passages) {
     const Position start = project_.controller.position;
@@ -47,11 +50,15 @@ class Reader {
       fail(start, "the tasks of an export decide what runs, so leave out the program's name");
     if (options.dialect.addresses != Addresses::bytes)
       fail(start, "the addresses in `tags` count bytes, so leave out `addresses`");
+    skips_unreached_ = !options.dialect.left_out.empty() || has_unreached_errors();
     for (const auto* scopes : {&project_.add_ons, &project_.programs}) {
       for (const auto& [key, scope] : *scopes) lower_routines(scope, passages);
     }
+    if (project_.has_fault_routines) tree_.pous.push_back(fault_function(project_));
+    Block messages = connect_messages(project_, needs_);
     for (const auto& entry : options.dialect.wired_tags)
-      project_.attempt([&] { wire(entry.first, upper(entry.second)); });
+      project_.attempt([&] { wire(entry.first, entry.second); });
+    std::ranges::move(messages, std::back_inserter(inputs_));
     for (const Tag& tag : project_.controller.tags) warn_of_unwired(tag);
     plan_tasks(project_, std::move(inputs_), std::move(outputs_), tree_);
     for (const bool aliases : {true, false}) {
@@ -62,6 +69,8 @@ class Reader {
     tree_.types = project_.types.declarations(names_.aliases);
     for (const std::string_view text : {embedded::logix_st, embedded::logix_pid_st})
       parse(text, start);
+    const std::string uses = fmt::to_string(fmt::join(project_.uses, " "));
+    parse(diagnostics_.keep(paragraphs_in_use(embedded::logix_process_st, uses)), start);
     if (project_.types.has_axes()) tree_.type_names.insert({kLogixMotion, "MC_TOUCHPROBE"});
     return std::move(names_);
   }
@@ -73,9 +82,36 @@ class Reader {
     syntax::Parser(std::move(tokens), "", diagnostics_).parse_file(tree_);
   }
 
+  /// Code that nothing can come to needs no support. If vplc refuses any of it, all is left out.
+  bool has_unreached_errors() {
+    if (project_.rules < Level::k0_8 || !project_.has_reach) return false;
+    bool has_any = false;
+    for (const auto* scopes : {&project_.add_ons, &project_.programs}) {
+      for (const auto& [name, scope] : *scopes) {
+        for (const auto& [key, routine] : scope.routines) {
+          if (routine.is_reached()) continue;
+          std::optional<CompileError> error;
+          Needs needs;
+          project_.trial = &error;
+          Lowering(project_, scope, routine, Pass::scan, needs).lower();
+          project_.trial = nullptr;
+          if (!error) continue;
+          has_any = true;
+          diagnostics_.warn(routine.position, "nothing calls this, so it is left out, though " +
+                                                  error->message.substr(0, error->message.find(';')));
+        }
+      }
+    }
+    project_.uses.clear();
+    return has_any;
+  }
+
   void lower_routines(const Scope& scope, std::vector<Passage>& passages) {
     for (const auto& [key, routine] : scope.routines) {
-      for (const Pass pass : {Pass::scan, Pass::prescan})
+      if (skips_unreached_ && !routine.is_reached()) continue;
+      std::vector passes{Pass::scan, Pass::prescan};
+      if (routine.handles_faults) (routine.runs ? passes.emplace_back() : passes[0]) = Pass::fault;
+      for (const Pass pass : passes)
         tree_.pous.push_back(Lowering(project_, scope, routine, pass, needs_).lower());
       passages.push_back({"", routine.position, true});
       if (!routine.rungs.empty()) passages.back().diagrams.push_back(draw(routine, project_));
@@ -100,11 +136,19 @@ class Reader {
       if (aliases != (tag.type == nullptr)) continue;
       project_.attempt([&] {
         if (tag.type != nullptr) return declare_tag(scope, tag);
+        if (is_of_undescribed_module(tag)) return;
         const Value target = Operands(project_, scope, tag.position, needs_).place(tag);
         names_.aliases.of_tags.push_back(
             {tag.variable, scope.name + '/' + tag.name, path_of(target.code)});
       });
     }
+  }
+
+  /// Such an alias is refused only where code uses it.
+  [[nodiscard]] bool is_of_undescribed_module(const Tag& alias) const {
+    const std::string base = alias.alias_for.substr(0, alias.alias_for.find_first_of(".["));
+    return project_.rules >= Level::k0_8 && base.find(':') != std::string::npos &&
+           !upper(base).starts_with("PROGRAM:") && project_.controller.tags.find(base) == nullptr;
   }
 
   void declare_tag(const Scope& scope, const Tag& tag) {
@@ -113,7 +157,7 @@ class Reader {
     syntax::Declaration& declared = declare(tag.variable, *tag.type, tag.position);
     declared.list = diagnostics_.keep(scope.name);
     declared.constant = tag.is_constant();
-    declared.retained = !declared.constant && !is_module;
+    declared.retained = !declared.constant && !is_module && !tag.is_transient;
     if (is_motion_axis(*tag.type)) {
       Coder coder(diagnostics_, tag.position);
       declared.initial = settings_of(tag, coder);
@@ -140,8 +184,10 @@ class Reader {
     constexpr std::size_t kMostShown = 8;
     if (!needs_.connected.contains(&tag) || tag.name.ends_with(":C")) return;
     std::vector<std::string> parts;
-    const bool is_input =
-        tag.type->name != "MODULE" && std::string_view(tag.node.name()) != "OutputTag";
+    const bool is_output = tag.node.empty()
+                               ? upper(tag.name.substr(tag.name.rfind(':') + 1)).starts_with('O')
+                               : std::string_view(tag.node.name()) == "OutputTag";
+    const bool is_input = tag.type->name != "MODULE" && !is_output;
     for (const auto& [path, part] : needs_.connected[&tag]) {
       if (part.uses <= 0 || is_wired(tag, path, *part.type)) continue;
       parts.push_back(path);
@@ -163,6 +209,7 @@ class Reader {
     if (project_.reads_flags) {
       for (const std::string_view flag : {kNegative, kZero}) declare(flag, atomic("BOOL"), start);
     }
+    for (const Tag& tag : project_.own_tags) declare(tag.variable, *tag.type, start);
     for (const auto& [text, tag] : needs_.strings) {
       const auto length = static_cast<std::uint32_t>(text.size());
       std::string bytes = std::string(sizeof length, '\0') + text;
@@ -220,14 +267,22 @@ class Reader {
     return true;
   }
 
-  void wire(const std::string& name, const std::string& address) {
-    const Position position = diagnostics_.within(
-        {}, project_.controller.position, fmt::format("\"{}\" = \"{}\" in `tags`", name, address));
+  void wire(const std::string& name, const std::string& value) {
+    const Position position = position_of(project_, name, value);
+    const Wiring wiring(value);
+    const std::string address = project_.rules < Level::k0_8 ? upper(value) : wiring.address;
     if (wire_drive(name, address, position)) return;
     Operands operands(project_, project_.controller, position, needs_);
     const Value tag =
         operands.writable(operands.place(parse_operand(name, position, Language::ladder)));
     if (!tag.offset || tag.bit) fail(position, "expected a tag whose subscripts are numbers");
+    if (project_.rules >= Level::k0_8 && !wiring.type.empty()) {
+      if (wiring.type != upper(tag.type->name)) {
+        fail(position, "expected an address such as %IX0.3 or %QB2, or this tag's type, {}",
+             tag.type->name);
+      }
+      if (address.empty() && tag.root->node.empty()) return;
+    }
     if (!tag.type->is_exact) {
       fail(position, "the export does not give the bytes of {}; give its members addresses",
            tag.type->name);
@@ -254,6 +309,7 @@ class Reader {
   syntax::Tree& tree_;
   Needs needs_;
   Names names_;
+  bool skips_unreached_ = false;
   std::uint64_t bytes_ = 0;
   /// The parts of each tag that have an address, with the number of their bits.
   std::map<const Tag*, std::map<std::string, std::uint64_t>> wired_;
@@ -276,7 +332,7 @@ Names read_export(std::string_view text, const CompileOptions& options, Diagnost
   Names names;
   diagnostics.attempt([&] {
     const XmlFile xml(text, 0);
-    names = Reader(xml, diagnostics, tree, options.dialect.rules).read(options, passages);
+    names = Reader(xml, diagnostics, tree, options.dialect).read(options, passages);
   });
   return names;
 }

@@ -9,11 +9,22 @@ namespace vplc::st::logix {
 /// The input that tells a routine which `may_break` whether a FOR is running.
 inline constexpr std::string_view kInLoop = "__InLoop";
 
-enum class Pass : std::uint8_t { scan, prescan };
+/// The inputs of an add-on instruction's routines, if the project `tells_caller`.
+inline constexpr std::string_view kCaller = "__Caller";
+inline constexpr std::string_view kRate = "__Rate";
+
+/// A fault within a fault routine stops the scan, so what those call is lowered once more.
+enum class Pass : std::uint8_t { scan, prescan, fault };
 
 inline std::string function_of(const Routine& routine, Pass pass) {
-  return pass == Pass::prescan ? routine.function + std::string(kPrescanSuffix) : routine.function;
+  if (pass == Pass::prescan) return routine.function + std::string(kPrescanSuffix);
+  return pass == Pass::fault && routine.runs ? routine.function + " (fault)" : routine.function;
 }
+
+/// Whether it has a subscript that varies, and so may fault.
+bool is_indirect(std::string_view operand);
+/// Those that a call of an add-on instruction gives, in order.
+std::vector<pugi::xml_node> required_parameters(const Scope& add_on);
 
 class Lowering : public Operands {
  public:
@@ -26,6 +37,10 @@ class Lowering : public Operands {
 
   // For the instructions. Each of these concerns the present one, and counts its operands from 0.
   [[nodiscard]] bool is_prescan() const { return pass_ == Pass::prescan; }
+  [[nodiscard]] bool handles_fault() const { return pass_ == Pass::fault; }
+  /// Whether a major fault here runs fault routines.
+  [[nodiscard]] bool recovers() const { return pass_ == Pass::scan && project_.has_fault_routines; }
+  [[nodiscard]] const logix::Scope& scope() const { return scope_; }
   [[nodiscard]] bool is_rung() const { return routine_.language == Language::ladder; }
   [[nodiscard]] bool is_in_add_on() const { return scope_.instance != nullptr; }
   [[nodiscard]] const std::string& mnemonic() const { return mnemonic_; }
@@ -41,6 +56,11 @@ class Lowering : public Operands {
   void repeat_subroutine();
   void return_results();
   void break_loop();
+  /// In microseconds, or 0 outside a periodic task.
+  Expression task_rate();
+  // faults.cpp
+  void raise(int fault);
+  void require(Expression condition, int fault);
   // rungs.cpp
   void jump();
   void switch_zone();
@@ -49,6 +69,8 @@ class Lowering : public Operands {
   Expression power;
 
  private:
+  class Sheets;
+
   // rungs.cpp
   void attempt(const std::function<void()>& step);
   void lower_rung(const Rung& rung);
@@ -59,6 +81,16 @@ class Lowering : public Operands {
   /// In the prescan, what `write` puts is left out while a subscript is out of range.
   void put_guarded(const std::function<void()>& write);
 
+  Expression all_guards();
+
+  // faults.cpp
+  void lower_recovering(const Element& element);
+  /// Whether all their subscripts are.
+  Expression in_range(std::span<const Expression> operands);
+
+  // sheets.cpp
+  void lower_sheets();
+
   // statements.cpp
   Block lower_block(const Block& source);
   void lower_statement(const syntax::Statement& source);
@@ -68,6 +100,7 @@ class Lowering : public Operands {
   void put_for(const std::vector<Expression>& heading, Block body);
 
   // calls.cpp
+  Expression program_number();
   const Routine& subroutine();
   Expression invoke(const Routine& callee, Expression is_in_loop);
   void prescan(const Routine& callee);

@@ -133,7 +133,10 @@ Value Operands::root(std::string_view wanted) {
   }
   if (key.starts_with("S:")) refuse(here(), "the flag {} is not supported", key);
   if (key.find(':') != std::string::npos) {
-    refuse(here(), "the export does not describe this module's tag; export the whole project");
+    refuse(here(),
+           "the export does not describe the module's tag {}; export the whole project, or give "
+           "each member that the code uses an address and a type in the controller's `tags`",
+           wanted);
   }
   std::vector<std::string> names;
   for (const Tags* tags :
@@ -169,6 +172,12 @@ Value Operands::member_of(Value owner, std::string_view wanted) {
   if (!owner.type->is(Shape::structure))
     fail_type(owner, fmt::format("a structure before '.{}'", wanted));
   const Tag* found = owner.type->members.find(wanted);
+  if (found == nullptr && owner.type->name == "MESSAGE") {
+    refuse(here(),
+           "the member {} of a MESSAGE is not supported; give each message its own tag, with "
+           "settings that stay as they are",
+           wanted);
+  }
   if (found == nullptr || found->is_host)
     fail(here(), "{} has no member '{}'", owner.type->name, wanted);
   if (found->type == nullptr) return aliased(*found, &owner);

@@ -5,7 +5,8 @@
 
 #include "base/number.hpp"
 #include "st/front/l5x/call_graph.hpp"
-#include "st/syntax/findings.hpp"
+#include "st/front/l5x/reach.hpp"
+#include "st/front/l5x/stated_tags.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::string_view kUnfinished =
 
 void note_instruction(Routine& routine, const Element& element) {
   const std::string name = upper(element.name);
+  routine.instructions.insert(name);
   if (name == "SBR") routine.inputs = element.operands;
   if (name == "RET" && !element.operands.empty()) routine.results.push_back(element.operands);
   routine.has_zones |= name == "MCR";
@@ -34,6 +36,23 @@ void note_calls(Routine& routine, const syntax::Block& body) {
     for (const syntax::Branch& branch : statement.branches) note_calls(routine, branch.body);
     note_calls(routine, statement.body);
   }
+}
+
+void note_blocks(Routine& routine) {
+  for (const pugi::xml_node sheet : routine.node.child("FBDContent")) {
+    for (const pugi::xml_node node : sheet) {
+      const std::string_view kind = node.name();
+      if (kind == "JSR") routine.calls.push_back({attribute(node, "Routine")});
+      if (kind == "Block") routine.instructions.insert(upper(attribute(node, "Type")));
+      if (kind == "AddOnInstruction") routine.instructions.insert(upper(attribute(node, "Name")));
+    }
+  }
+}
+
+void keep_error(std::optional<CompileError>& kept, const std::function<void()>& step) try {
+  step();
+} catch (const CompileError& error) {
+  kept = error;
 }
 
 /// Empty unless the module sits in a chassis or on a rail.
@@ -66,14 +85,19 @@ Duration rate_of(pugi::xml_node task) {
   return std::chrono::microseconds(is_valid ? std::llround(milliseconds * 1000) : 0);
 }
 
-Project::Project(const XmlFile& file, Diagnostics& reports, Level rules)
-    : xml(file), diagnostics(reports), types(file, reports, rules) {
+Project::Project(const XmlFile& file, Diagnostics& reports, const Dialect& dialect)
+    : xml(file),
+      rules(dialect.rules),
+      diagnostics(reports),
+      types(file, reports, rules),
+      left_out_(dialect.left_out) {
   const pugi::xml_node root = xml.root().child("Controller");
   if (root.empty()) fail(xml.position(xml.root()), "this export has no Controller");
   controller = {"Controller", xml.position(root), root};
   for (const pugi::xml_node module : root.child("Modules").children("Module"))
     attempt([&] { read_module(module); });
   read_tags(controller, "");
+  add_stated_tags(*this, dialect);
   const pugi::xml_node definitions = root.child("AddOnInstructionDefinitions");
   refuse_each(definitions, "EncodedData", kProtected);
   for (const pugi::xml_node node : definitions.children("AddOnInstructionDefinition"))
@@ -87,11 +111,42 @@ Project::Project(const XmlFile& file, Diagnostics& reports, Level rules)
   }
   refuse_each(root.child("ParameterConnections"), "ParameterConnection",
               "connections of program parameters are not supported; use a controller tag");
+  attempt([&] { check_left_out(); });
+  find_reach(*this);
+  const auto needs_caller = [](const auto& entry) {
+    return std::ranges::any_of(entry.second.routines, [](const auto& routine) {
+      return routine.second.instructions.contains("LDLG");
+    });
+  };
+  tells_caller = rules >= Level::k0_8 &&
+                 (std::ranges::any_of(add_ons, needs_caller) ||
+                  std::ranges::any_of(programs, [](const auto& entry) {
+                    return entry.second.fault_routine != nullptr;
+                  }));
+}
+
+bool Project::leaves_out(pugi::xml_node task) const {
+  return std::ranges::any_of(left_out_, [&](const std::string& name) {
+    return upper(name) == upper(attribute(task, "Name"));
+  });
+}
+
+void Project::check_left_out() {
+  for (const std::string& name : left_out_) {
+    const pugi::xml_node task = controller.node.child("Tasks").find_child(
+        [&](pugi::xml_node each) { return upper(attribute(each, "Name")) == upper(name); });
+    if (attribute(task, "Class") != "Safety")
+      fail(controller.position, "`leave_out` names '{}', which is no safety task here", name);
+  }
 }
 
 void Project::attempt(const std::function<void()>& step) try {
   step();
 } catch (const CompileError& error) {
+  if (trial != nullptr) {
+    if (!*trial || (*trial)->message.empty()) *trial = error;
+    return;
+  }
   is_sound = false;
   error.unsupported ? diagnostics.refuse(error.position, error.message) : diagnostics.report(error);
 }
@@ -115,14 +170,20 @@ void Project::read_add_on(pugi::xml_node node) {
   const DataType& instance = types.find(attribute(node, "Name"), xml.position(node));
   Scope& scope = add_scope(add_ons, node);
   scope.instance = &instance;
+  std::optional<CompileError> error;
   for (const pugi::xml_node parameter : node.child("Parameters")) {
     if (attribute(parameter, "Usage") != "InOut") continue;
     if (!attribute(parameter, "AliasFor").empty())
       fail(xml.position(parameter), "an InOut parameter cannot be an alias");
-    Tag& tag = scope.tags.add(types.read_tag(parameter));
+    Tag& tag = scope.tags.add(types.read_any_tag(parameter));
     tag.variable = "InOut:" + tag.name;
+    if (std::string objection = objection_to(*tag.type); !objection.empty() && !error)
+      error = {tag.position, std::move(objection), true};
   }
   read_routines(scope);
+  if (!error) return;
+  if (scope.routines.empty()) throw CompileError(*error);
+  for (auto& [key, routine] : scope.routines) routine.error = error;
 }
 
 void Project::read_tags(Scope& scope, const std::string& prefix) {
@@ -130,7 +191,8 @@ void Project::read_tags(Scope& scope, const std::string& prefix) {
     attempt([&] {
       Tag& tag = scope.tags.add(types.read_tag(node));
       tag.variable = prefix + tag.name;
-      tag.is_connected = attribute(node, "TagType") == "Consumed";
+      tag.is_connected = attribute(node, "TagType") == "Consumed" ||
+                         (attribute(node, "Class") == "Safety" && !left_out_.empty());
       refuse_each(node.child("AlarmConditions"), "AlarmCondition",
                   "alarms on tags are not supported; raise them in the SCADA system");
       if (attribute(node, "Usage") == "InOut")
@@ -199,14 +261,18 @@ void Project::read_routines(Scope& scope) {
     const auto [entry, is_new] = scope.routines.try_emplace(
         upper(name),
         Routine{fmt::format("{}{}{}", scope.name, scope.instance != nullptr ? "//" : "/", name),
-                position});
+                position, node});
     Routine& routine = entry->second;
     if (!is_new) fail_declared_twice(name, position, routine.position);
     const std::string_view type = node.attribute("Type").as_string("RLL");
-    attempt([&] {
+    keep_error(routine.error, [&] {
       if (type == "RLL") return read_rungs(routine, node.child("RLLContent"));
+      if (type == "FBD" && rules >= Level::k0_8) {
+        if (!node.child("FBDContent").next_sibling("FBDContent").empty())
+          refuse(position, "{}", kUnfinished);
+        return note_blocks(routine);
+      }
       if (type != "ST") {
-        note_unread(node, diagnostics);
         refuse(position, "Logix routines in {} are not supported; rewrite them in ladder or ST",
                type);
       }
@@ -231,14 +297,28 @@ void Project::read_rungs(Routine& routine, pugi::xml_node content) {
     Rung& rung = routine.rungs.emplace_back(
         Rung{diagnostics.within(routine.position, text.start, fmt::format("rung {}", number)),
              node.child_value("Comment")});
-    const Findings::Statement counted(diagnostics.findings(), rung.position);
-    attempt([&] {
-      if (std::string_view(node.attribute("Type").as_string("N")) != "N")
-        refuse(rung.position, "{}", kUnfinished);
+    keep_error(rung.error, [&] {
+      if (!is_running_version(node, rung.position)) return;
       rung.elements = parse_rung(keep_code(text.text), rung.position);
     });
     for (const Element& element : rung.elements) note_instruction(routine, element);
   }
+}
+
+/// An edit that has been accepted but not assembled leaves both versions in the export. The program's
+/// TestEdits says which of them its controller ran.
+bool Project::is_running_version(pugi::xml_node rung, Position position) {
+  const std::string_view type = rung.attribute("Type").as_string("N");
+  if (type == "N") return true;
+  const pugi::xml_attribute tests = rung.parent().parent().parent().parent().attribute("TestEdits");
+  const bool is_new = type == "I" || type == "IR";
+  if (rules < Level::k0_8 || tests.empty() || !(is_new || type == "D" || type == "R"))
+    refuse(position, "{}", kUnfinished);
+  const bool runs = is_new == tests.as_bool();
+  diagnostics.warn(position, fmt::format("this is part of an online edit that is not assembled; as "
+                                         "in its controller, it {}",
+                                         runs ? "runs" : "does not run"));
+  return runs;
 }
 
 void Project::read_lines(Routine& routine, pugi::xml_node content) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/time.hpp"
+#include "st/dialect.hpp"
 #include "st/front/l5x/parser.hpp"
 #include "st/front/l5x/types.hpp"
 
@@ -27,12 +28,16 @@ struct Rung {
   Position position;
   std::string_view comment;
   Series elements;
+  /// It is reported when the rung is lowered, as is that of a routine.
+  std::optional<CompileError> error;
 };
 
 struct Routine {
   /// That of the FUNCTION that it becomes.
   std::string function;
   Position position;
+  pugi::xml_node node;
+  std::optional<CompileError> error;
   Language language = Language::ladder;
   std::vector<Rung> rungs;
   /// The line of a statement is an index into `lines`.
@@ -54,6 +59,13 @@ struct Routine {
   std::vector<Call> calls;
   /// It has a BRK, or comes to one by JSRs alone.
   bool may_break = false;
+  /// The names of all that it uses, in capitals.
+  std::set<std::string> instructions;
+  /// Whether a task can come to it, and whether a fault routine can.
+  bool runs = false;
+  bool handles_faults = false;
+
+  [[nodiscard]] bool is_reached() const { return runs || handles_faults; }
 };
 
 /// The controller, a program or an add-on instruction.
@@ -65,6 +77,11 @@ struct Scope {
   Tags tags;
   const DataType* instance = nullptr;
   std::map<std::string, Routine> routines;
+  /// Of a program: its number from 1, and the task that runs it, if any.
+  std::int32_t number = 0;
+  pugi::xml_node task;
+  /// The controller's is the main routine of its fault handler.
+  const Routine* fault_routine = nullptr;
 
   [[nodiscard]] const Routine* find_routine(std::string_view wanted) const {
     const auto found = routines.find(upper(wanted));
@@ -75,12 +92,16 @@ struct Scope {
 /// Reports errors, and leaves out what they concern. Maps are by names in capitals.
 class Project {
  public:
-  Project(const XmlFile& file, Diagnostics& reports, Level rules);
+  Project(const XmlFile& file, Diagnostics& reports, const Dialect& dialect);
 
   /// Runs `step`, and reports its error or refusal.
   void attempt(const std::function<void()>& step);
 
+  /// Whether the description leaves this Task to another controller.
+  [[nodiscard]] bool leaves_out(pugi::xml_node task) const;
+
   const XmlFile& xml;
+  Level rules;
   Diagnostics& diagnostics;
   Types types;
   Scope controller;
@@ -90,6 +111,17 @@ class Project {
   bool reads_flags = false;
   /// The axes whose Actual position a gear or cam follows, each with the first that does.
   std::map<const Tag*, Position> actual_masters;
+  /// Whether any routine is known to run, and whether any handles faults.
+  bool has_reach = false;
+  bool has_fault_routines = false;
+  /// Whether add-on instructions are told which program calls them, and the rate of its task.
+  bool tells_caller = false;
+  /// Those that vplc adds, which no code can name.
+  Tags own_tags;
+  /// The functions of library/logix_process.st that the code calls.
+  std::set<std::string> uses;
+  /// While this is set, `attempt` reports nothing, and keeps the first error here.
+  std::optional<CompileError>* trial = nullptr;
   /// Until `attempt` has reported something.
   bool is_sound = true;
 
@@ -101,9 +133,13 @@ class Project {
   void add_module_tag(const std::string& name, pugi::xml_node node);
   void read_routines(Scope& scope);
   void read_rungs(Routine& routine, pugi::xml_node content);
+  bool is_running_version(pugi::xml_node rung, Position position);
   void read_lines(Routine& routine, pugi::xml_node content);
   std::string_view keep_code(std::string_view text);
   void refuse_each(pugi::xml_node list, const char* element, std::string_view message);
+  void check_left_out();
+
+  std::vector<std::string> left_out_;
 };
 
 }  // namespace vplc::st::logix

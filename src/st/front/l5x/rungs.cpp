@@ -11,15 +11,6 @@ namespace {
 /// Of the tests that are joined into one expression.
 constexpr std::size_t kMostJoined = 40;
 
-/// Whether it has a subscript that varies, and so may fault.
-bool is_indirect(std::string_view operand) {
-  for (auto open = operand.find('['); open != std::string_view::npos;
-       open = operand.find('[', open + 1)) {
-    if (operand.find_first_not_of("0123456789,", open + 1) != operand.find(']', open)) return true;
-  }
-  return false;
-}
-
 /// The tests in it, or more than kMostJoined if it does anything else.
 std::size_t count_tests(const Element& element, const Project& project) {
   std::size_t count = element.legs.size();
@@ -36,7 +27,21 @@ std::size_t count_tests(const Element& element, const Project& project) {
 
 }  // namespace
 
+bool is_indirect(std::string_view operand) {
+  for (auto open = operand.find('['); open != std::string_view::npos;
+       open = operand.find('[', open + 1)) {
+    if (operand.find_first_not_of("0123456789,", open + 1) != operand.find(']', open)) return true;
+  }
+  return false;
+}
+
 syntax::Pou Lowering::lower() {
+  if (routine_.error) {
+    const bool is_drawn = attribute(routine_.node, "Type") != "ST" && routine_.rungs.empty();
+    if (is_drawn && !is_prescan() && project_.trial == nullptr)
+      note_unread(routine_.node, diagnostics());
+    attempt([&] { throw CompileError(*routine_.error); });
+  }
   const auto add_parameter = [&](std::string_view parameter, const DataType& type) -> auto& {
     syntax::Declaration& declared = declare(parameter, "", Section::in_out);
     declared.type = project_.types.spec_of(type, here());
@@ -49,6 +54,9 @@ syntax::Pou Lowering::lower() {
       add_parameter(tag.variable, *tag.type).constant = tag.is_constant();
       declare(end_parameter(tag), "LINT", Section::input);
     }
+    if (project_.tells_caller) {
+      for (const std::string_view input : {kCaller, kRate}) declare(input, "DINT", Section::input);
+    }
   }
   if (routine_.may_break)
     declare(kInLoop, "BOOL", scope_.instance == nullptr ? Section::input : Section::plain);
@@ -57,6 +65,7 @@ syntax::Pou Lowering::lower() {
   if (routine_.has_zones) zone_ = held(zone_, "BOOL");
   Block body = capture([&] {
     for (const Rung& rung : routine_.rungs) lower_rung(rung);
+    if (!routine_.error) lower_sheets();
   });
   if (routine_.language == Language::text) body = lower_block(routine_.statements);
   attempt([&] {
@@ -67,10 +76,10 @@ syntax::Pou Lowering::lower() {
   return unit;
 }
 
-/// The scan's pass has reported all that the prescan's can find.
+/// A routine's first pass has reported all that the others can find.
 void Lowering::attempt(const std::function<void()>& step) {
   subscripts_ = Subscripts::plain;
-  if (!is_prescan()) return project_.attempt(step);
+  if (!is_prescan() && !(handles_fault() && routine_.runs)) return project_.attempt(step);
   try {
     step();
   } catch (const CompileError& error) {
@@ -81,6 +90,7 @@ void Lowering::attempt(const std::function<void()>& step) {
 void Lowering::lower_rung(const Rung& rung) {
   const Scope within(*this, rung.position);
   const Findings::Statement counted(diagnostics().findings(), rung.position);
+  if (rung.error) return attempt([&] { throw CompileError(*rung.error); });
   power = is_in_zone_ ? held(shown(zone_), "BOOL") : boolean(!is_prescan());
   Series rest;
   const bool has_label = !rung.elements.empty() && upper(rung.elements[0].name) == "LBL" &&
@@ -113,7 +123,7 @@ void Lowering::lower_series(const Series& series, bool is_followed) {
         fmt::format("{}({:.60})", element.name, fmt::to_string(fmt::join(element.operands, ","))));
     Expression after = boolean(false);
     attempt([&] {
-      lower_instruction(element);
+      lower_recovering(element);
       if (!is_prescan()) after = std::move(power);
     });
     power = std::move(after);
@@ -137,15 +147,19 @@ void Lowering::lower_branch(const Element& branch, bool is_followed) {
   power = is_joined ? both(entering, std::move(leaving)) : std::move(leaving);
 }
 
+Expression Lowering::all_guards() {
+  Expression is_safe = boolean(true);
+  for (Expression& guard : guards_)
+    is_safe = binary("AND_THEN", std::move(is_safe), std::move(guard));
+  return is_safe;
+}
+
 void Lowering::put_guarded(const std::function<void()>& write) {
   if (!is_prescan()) return write();
   guards_.clear();
   subscripts_ = Subscripts::guarded;
   Block body = capture(write);
-  Expression is_safe = boolean(true);
-  for (Expression& guard : guards_)
-    is_safe = binary("AND_THEN", std::move(is_safe), std::move(guard));
-  put_if(std::move(is_safe), [&] {
+  put_if(all_guards(), [&] {
     for (syntax::Statement& statement : body) put(std::move(statement));
   });
 }
@@ -158,7 +172,8 @@ void Lowering::lower_instruction(const Element& element) {
     settle();
     return call_add_on(add_on->second);
   }
-  if (instruction == nullptr || (instruction->needs_axes && !project_.types.has_axes()))
+  if (instruction == nullptr || project_.rules < instruction->since ||
+ (instruction->needs_axes && !project_.types.has_axes()))
     refuse(here(), "the instruction {} is not supported", mnemonic_);
   if (instruction->operands != kAnyNumber && instruction->operands != element.operands.size())
     fail(here(), "{} takes {} operands", mnemonic_, instruction->operands);

@@ -1,5 +1,5 @@
 // The Structured Text of Logix.
-#include "st/front/l5x/lowering.hpp"
+#include "st/front/l5x/faults.hpp"
 #include "st/syntax/findings.hpp"
 
 namespace vplc::st::logix {
@@ -17,15 +17,20 @@ Block Lowering::lower_block(const Block& source) {
 void Lowering::lower_statement(const syntax::Statement& source) {
   if (source.kind == StatementKind::call) {
     power = boolean(!is_prescan());
-    return lower_instruction(instruction_of(source));
+    return lower_recovering(instruction_of(source));
   }
   if (source.kind == StatementKind::assignment) {
     if (is_prescan() && !source.binds) return;
-    return put_guarded([&] {
+    const auto write = [&] {
       const Value target = place(source.operands[0]);
       const Expression nothing = target.type->capacity != 0 ? node(Form::string, "''") : number(0);
       store_result(target, evaluate(is_prescan() ? nothing : source.operands[1], target.type));
-    });
+    };
+    if (!recovers()) return put_guarded(write);
+    Expression is_sound = in_range(source.operands);
+    if (is_sound.form == Form::boolean) return write();
+    Block faulty = capture([&] { raise(kOutOfRange); });
+    return put(when(std::move(is_sound), capture(write), std::move(faulty)));
   }
   if (!source.branches.empty()) return lower_choice(source);
   Block body = lower_block(source.body);

@@ -1,6 +1,7 @@
 #include "st/front/l5x/tasks.hpp"
 
 #include "st/front/l5x/lowering.hpp"
+#include "st/front/l5x/reach.hpp"
 #include "st/prescan.hpp"
 
 namespace vplc::st::logix {
@@ -19,14 +20,15 @@ class Planner {
   void plan(Block inputs, Block outputs) {
     const pugi::xml_node root = project_.controller.node;
     for (const char* handler : {"MajorFaultProgram", "PowerLossProgram"}) {
-      if (attribute(root, handler).empty()) continue;
+      if (attribute(root, handler).empty() || (handler[0] == 'M' && project_.rules >= Level::k0_8))
+        continue;
       project_.attempt([&] { refuse(first_.here(), "a {} is not supported", handler); });
     }
     for (const pugi::xml_node task : root.child("Tasks").children("Task")) {
-      if (attribute(task, "Use") != "Reference") project_.attempt([&] { add_task(task); });
+      if (attribute(task, "Use") != "Reference" && !project_.leaves_out(task))
+        project_.attempt([&] { add_task(task); });
     }
-    const std::string_view kind = project_.xml.root().attribute("TargetType").as_string();
-    if (kind == "Program" || kind == "Routine" || kind == "Rung") add_targets();
+    if (is_part(project_)) add_targets();
     if (configuration_.instances.empty() && project_.is_sound) {
       project_.diagnostics.refuse(
           first_.here(), "no task of this export runs a routine; export a project, or a program");
@@ -73,7 +75,8 @@ class Planner {
         project_.diagnostics.within({}, project_.xml.position(node), fmt::format("task {}", name));
     const std::string type = upper(attribute(node, "Type"));
     if (attribute(node, "Class") == "Safety")
-      refuse(position, "a safety task is not supported; it needs a safety controller");
+      refuse(position, "a safety task is not supported; keep it on a safety controller, and name it in "
+             "the controller's `leave_out`");
     const bool is_inhibited = node.attribute("InhibitTask").as_bool();
     if (is_inhibited) project_.diagnostics.warn(position, kInhibited);
     if (node.child("ScheduledPrograms").first_child().empty()) return;
@@ -102,14 +105,7 @@ class Planner {
     for (const pugi::xml_node node : project_.controller.node.child("Programs")) {
       const auto program = project_.programs.find(upper(attribute(node, "Name")));
       if (program == project_.programs.end()) continue;
-      std::string_view main = attribute(node, "MainRoutineName");
-      for (const pugi::xml_node routine : node.child("Routines")) {
-        const bool is_target =
-            attribute(routine, "Use") == "Target" ||
-            !routine.child("RLLContent").find_child_by_attribute("Use", "Target").empty();
-        if (main.empty() && is_target) main = attribute(routine, "Name");
-      }
-      project_.attempt([&] { add_program(program->second, main, {}, false); });
+      project_.attempt([&] { add_program(program->second, target_of(program->second), {}, false); });
     }
   }
 
@@ -117,7 +113,7 @@ class Planner {
                    bool is_inhibited) {
     if (std::string_view(program.node.attribute("Type").as_string("Normal")) != "Normal")
       refuse(program.position, "equipment phases and sequences are not supported");
-    if (!is_inhibited && !attribute(program.node, "FaultRoutineName").empty())
+    if (!is_inhibited && project_.rules < Level::k0_8 && !attribute(program.node, "FaultRoutineName").empty())
       refuse(program.position, "a fault routine is not supported; a fault always stops the scan");
     if (program.node.attribute("Disabled").as_bool()) {
       project_.diagnostics.warn(program.position, kInhibited);

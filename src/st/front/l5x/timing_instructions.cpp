@@ -1,4 +1,5 @@
-// Timers, counters, loops and the values of the system. Most of their rules are in library/.
+// Timers, counters and loops. Most of their rules are in library/.
+#include "st/front/l5x/faults.hpp"
 #include "st/front/l5x/instructions.hpp"
 #include "st/front/l5x/values.hpp"
 
@@ -20,7 +21,14 @@ void timer(Lowering& at) {
     if (kind != "RTO") at.put(kind == "TON" ? "_0.ACC := 0;" : "_0.ACC := _0.PRE;", {tag});
     return;
   }
-  at.put(fmt::format("LOGIX__REQUIRE(LOGIX__{}(_0, _1));", kind), {tag, at.power});
+  const auto run = [&] {
+    at.put(fmt::format("LOGIX__REQUIRE(LOGIX__{}(_0, _1));", kind), {tag, at.power});
+  };
+  if (!at.recovers()) return run();
+  const Expression is_timing = at.code(kind == "TOF" ? "NOT _1 AND _0.DN" : "_1", {tag, at.power});
+  Block faulty = at.capture([&] { at.raise(kNegativeTimer); });
+  at.put(at.when(at.code("_1 AND (_0.PRE OR _0.ACC) < 0", {tag, is_timing}), std::move(faulty),
+                 at.capture(run)));
 }
 
 void counter(Lowering& at) {
@@ -69,39 +77,6 @@ void control_loop(Lowering& at) {
   });
 }
 
-void read_task_rate(Lowering& at) {
-  for (const pugi::xml_node task : at.project().controller.node.child("Tasks")) {
-    if (upper(attribute(task, "Name")) != upper(at.texts()[1])) continue;
-    const Expression rate = at.number(rate_of(task).count() / 1000);
-    return at.store(at.tag(3), {at.code("TO_LINT(_0)", {rate}), &atomic("LINT")});
-  }
-  refuse(at.here(), "GSV of a task's Rate needs the name of a task of this export");
-}
-
-void system_value(Lowering& at) {
-  const std::string wanted = upper(fmt::format("{}.{}", at.texts()[0], at.texts()[2]));
-  const bool is_local = wanted == "WALLCLOCKTIME.LOCALDATETIME";
-  const bool reads = at.mnemonic() == "GSV";
-  if (reads && wanted == "TASK.RATE") return read_task_rate(at);
-  // A module that is not connected is waiting to try again, after a request that timed out.
-  static const std::map<std::string, std::string_view> of_modules{
-      {"MODULE.ENTRYSTATUS", "SEL(_0.Connected, DINT#16#7000, DINT#16#4000)"},
-      {"MODULE.FAULTCODE", "SEL(_0.Connected, DINT#16#0204, DINT#0)"},
-      {"MODULE.FAULTINFO", "DINT#0"},
-      {"MODULE.MODE", "_0.Mode"}};
-  if (reads && of_modules.contains(wanted)) {
-    return at.store(at.tag(3), {at.code(of_modules.at(wanted), {at.module(at.texts()[1]).code}),
-                                &atomic("DINT")});
-  }
-  const bool is_count = wanted == "WALLCLOCKTIME.CURRENTVALUE";
-  if (!reads || !(is_local || is_count || wanted == "WALLCLOCKTIME.DATETIME"))
-    refuse(at.here(), "{} of {} is not supported", at.mnemonic(), wanted);
-  const Value target = at.writable(at.first_of(at.tag(3)));
-  at.put("LOGIX__CLOCK(_0, _1 - _0, _2, _3);",
-         {at.address(target), at.end_of_tag(target),
-          at.code(is_local ? "CURRENT_LOCAL_LDT()" : "CURRENT_LDT()"), at.boolean(is_count)});
-}
-
 }  // namespace
 
 void note_preset(Lowering& at, const Value& owner, std::string_view member, std::size_t operand) {
@@ -117,11 +92,10 @@ std::vector<Instruction> timing_instructions() {
   return {{"TON TOF RTO", 3, always, timer},
           {"CTU CTD", 3, always, counter},
           {"RES", 1, if_true, reset},
-          {"TONR TOFR RTOR", 1, always, [](Lowering& at) { block(at, "FBD_TIMER"); }},
-          {"CTUD", 1, always, [](Lowering& at) { block(at, "FBD_COUNTER"); }},
-          {"OSRI OSFI", 1, always, [](Lowering& at) { block(at, "FBD_ONESHOT"); }},
-          {"PID", 7, always, control_loop},
-          {"GSV SSV", 4, if_true, system_value}};
+          {"TONR TOFR RTOR", 1, always, [](Lowering& at) { block(at, "FBD_TIMER"); }, false, true},
+          {"CTUD", 1, always, [](Lowering& at) { block(at, "FBD_COUNTER"); }, false, true},
+          {"OSRI OSFI", 1, always, [](Lowering& at) { block(at, "FBD_ONESHOT"); }, false, true},
+          {"PID", 7, always, control_loop}};
 }
 
 }  // namespace vplc::st::logix

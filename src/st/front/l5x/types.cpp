@@ -118,8 +118,14 @@ std::string checked_name(const DataType& type) {
   return is_taken ? "Logix:" + type.name : type.name;
 }
 
+std::string objection_to(const DataType& type) {
+  if (type.element != nullptr) return objection_to(*type.element);
+  if (type.name.empty()) return "this export only names the tag; export the whole project";
+  return type.is(Shape::unknown) ? fmt::format("the type {} is not supported", type.name) : "";
+}
+
 Types::Types(const XmlFile& xml, Diagnostics& diagnostics, Level rules)
-    : xml_(xml), diagnostics_(diagnostics) {
+    : xml_(xml), diagnostics_(diagnostics), rules_(rules) {
   pugi::xml_node controller = xml.root().child("Controller");
   Examples examples;
   controller.traverse(examples);
@@ -178,15 +184,18 @@ const DataType& Types::find(std::string_view name, Position position) {
 }
 
 Tag Types::read_tag(pugi::xml_node node) {
+  Tag tag = read_any_tag(node);
+  if (tag.type == nullptr) return tag;
+  if (const std::string objection = objection_to(*tag.type); !objection.empty())
+    diagnostics_.refuse(tag.position, objection);
+  return tag;
+}
+
+Tag Types::read_any_tag(pugi::xml_node node) {
   Tag tag{std::string(attribute(node, "Name")), nullptr, xml_.position(node), node,
           std::string(attribute(node, "AliasFor"))};
   if (!tag.alias_for.empty()) return tag;
   tag.type = &find(attribute(node, "DataType"), tag.position);
-  if (tag.type->name.empty()) {
-    diagnostics_.refuse(tag.position, "this export only names the tag; export the whole project");
-  } else if (tag.type->is(Shape::unknown)) {
-    diagnostics_.refuse(tag.position, fmt::format("the type {} is not supported", tag.type->name));
-  }
   std::string_view dimensions = attribute(node, "Dimensions");
   if (dimensions.empty()) dimensions = attribute(node, "Dimension");
   if (!dimensions.empty() && dimensions != "0")
@@ -219,6 +228,28 @@ const DataType& Types::array_of(const DataType& element, std::string_view dimens
   const DataType*& known = known_[" " + upper(type.name)];
   if (known == nullptr) known = &types_.emplace_back(std::move(type));
   return *known;
+}
+
+const DataType& Types::structure_of(const std::string& name, std::vector<Tag> members,
+                                    bool is_exact) {
+  DataType& type = types_.emplace_back(DataType{.name = name, .is_exact = is_exact});
+  for (Tag& member : members) append(type, std::move(member));
+  type.size = align_up(type.size, type.alignment);
+  return *(known_[" " + upper(name)] = &type);
+}
+
+/// It lacks the members by which a program sends a message elsewhere, since no link could follow.
+void Types::make_message(DataType& type) {
+  append(type, {"FLAGS", &atomic("INT")});
+  for (const auto& [name, number] :
+       {std::pair("EW", 2), {"ER", 4}, {"DN", 5}, {"ST", 6}, {"EN", 7}, {"TO", 8}, {"EN_CC", 9}})
+    append(type, {.name = name, .alias_for = fmt::format("FLAGS.{}", number)});
+  append(type, {"ERR", &atomic("INT")});
+  append(type, {"EXERR", &atomic("DINT")});
+  constexpr std::int32_t kTimeout = 30'000'000;
+  append(type, {.name = "UnconnectedTimeout", .type = &atomic("DINT"), .presets = {{0, kTimeout}}});
+  append(type, {"__Since", &atomic("LINT")});
+  type.is_exact = type.is_complete = false;
 }
 
 void Types::make_string(DataType& type, std::uint32_t capacity, Position position) {
@@ -272,6 +303,7 @@ bool Types::read_predefined(DataType& type) {
       {"STRING", 82}, {"STRING_16", 16}, {"STRING_32", 32}};
   if (strings.contains(key)) make_string(type, strings.at(key), {});
   if (key == "PID") make_loop(type);
+  if (key == "MESSAGE" && rules_ >= Level::k0_8) make_message(type);
   const auto found = all.find(key);
   if (found == all.end()) return type.size != 0;
   const Tag& host = append_host(type);
@@ -364,6 +396,19 @@ void Types::read_add_on(DataType& type, pugi::xml_node node) {
 /// has none of those.
 void Types::read_example(DataType& type, pugi::xml_node node) {
   for (const pugi::xml_node each : node) append(type, read_tag(each));
+  // What library/logix_process.st keeps between scans.
+  static const std::map<std::string, std::vector<std::pair<const char*, const char*>>> states{
+      {"LEAD_LAG", {{"__Ran", "BOOL"}, {"__Time", "DINT"}, {"__In", "REAL"}, {"__Out", "REAL"}}},
+      {"RAMP_SOAK",
+       {{"__Ran", "BOOL"},
+        {"__Ended", "BOOL"},
+        {"__Time", "DINT"},
+        {"__Out", "LREAL"},
+        {"__Start", "LREAL"},
+        {"__Left", "LREAL"}}}};
+  if (rules_ >= Level::k0_8 && states.contains(type.name)) {
+    for (const auto& [name, kind] : states.at(type.name)) append(type, {name, &atomic(kind)});
+  }
   type.is_complete = false;
   type.is_exact &= node.first_child() == node.last_child() && !node.child("ArrayMember").empty();
 }

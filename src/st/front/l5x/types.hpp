@@ -35,6 +35,8 @@ struct Tag {
   bool is_guest = false;
   /// In Logix, a module or another controller gives or takes its value.
   bool is_connected = false;
+  /// It tells of a connection, so a start from disk does not bring its value back.
+  bool is_transient = false;
   /// By offset, the presets and lengths that rungs state.
   mutable std::map<std::uint32_t, std::int32_t> presets;
 
@@ -94,6 +96,9 @@ const DataType& atomic(std::string_view name);
 /// The name by which the checker knows a type that is no array.
 std::string checked_name(const DataType& type);
 
+/// Why a tag of this type is refused. Empty if it is not.
+std::string objection_to(const DataType& type);
+
 /// Reads each type when it is first asked for. Throws CompileError.
 class Types {
  public:
@@ -105,6 +110,12 @@ class Types {
   const DataType& find(std::string_view name, Position position);
   /// What a Tag, Member, Parameter or LocalTag declares, or a member of a saved value.
   Tag read_tag(pugi::xml_node node);
+  /// The same, with no report if its type is unknown.
+  Tag read_any_tag(pugi::xml_node node);
+  const DataType& array_of(const DataType& element, std::string_view dimensions, Position position);
+  /// A type that is in no export.
+  const DataType& structure_of(const std::string& name, std::vector<Tag> members,
+                               bool is_exact = true);
   const DataType& string_of(std::uint32_t capacity, Position position);
 
   [[nodiscard]] syntax::TypeSpec spec_of(const DataType& type, Position position) const;
@@ -112,17 +123,18 @@ class Types {
   std::vector<syntax::Declaration> declarations(Aliases& aliases) const;
 
  private:
-  const DataType& array_of(const DataType& element, std::string_view dimensions, Position position);
   bool read_predefined(DataType& type);
   bool read_motion_type(DataType& type);
   void read_user_type(DataType& type, pugi::xml_node node);
   void read_add_on(DataType& type, pugi::xml_node node);
   void read_example(DataType& type, pugi::xml_node node);
   void make_loop(DataType& type);
+  void make_message(DataType& type);
   void make_string(DataType& type, std::uint32_t capacity, Position position);
 
   const XmlFile& xml_;
   Diagnostics& diagnostics_;
+  Level rules_;
   /// The definition of each type, or else a value that shows its members.
   std::map<std::string, pugi::xml_node> sources_;
   /// Null while it is being read, or if that has failed.

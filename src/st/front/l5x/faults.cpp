@@ -1,0 +1,110 @@
+// An instruction that would fault is left out, and the fault routines run in its place. The scan
+// goes on if they clear the fault, and otherwise stops there.
+#include "st/front/l5x/faults.hpp"
+
+#include "st/front/l5x/instructions.hpp"
+#include "st/front/l5x/values.hpp"
+
+namespace vplc::st::logix {
+namespace {
+
+/// The operands that an instruction works out once, before it does anything.
+std::span<const std::string_view> first_operands(const Element& element) {
+  const std::string name = upper(element.name);
+  const std::span<const std::string_view> all = element.operands;
+  if (name == "FAL" || name == "FSC" || name == "FOR" || name == "SIZE" || name == "SBR") return {};
+  if (name != "JSR" || all.size() < 2) return all;
+  const auto inputs = static_cast<std::size_t>(read_number(all[1], element.position).integer);
+  return all.subspan(2, std::min(inputs, all.size() - 2));
+}
+
+}  // namespace
+
+const Tag& fault_log(Project& project) {
+  if (const Tag* known = project.own_tags.find("__FaultLog")) return *known;
+  const Position position = project.controller.position;
+  const DataType& dint = atomic("DINT");
+  const DataType& integer = atomic("INT");
+  const DataType& type =
+      project.types.structure_of("__FaultLog",
+                                 {{"Time", &atomic("LINT")},
+                                  {"Kind", &integer},
+                                  {"Code", &integer},
+                                  {"Info", &project.types.array_of(dint, "8", position)},
+                                  {"MajorEvents", &integer},
+                                  {"MinorEvents", &integer},
+                                  {"MajorFaultBits", &dint},
+                                  {"MinorFaultBits", &dint}});
+  return project.own_tags.add(
+      {.name = type.name, .type = &type, .position = position, .variable = "__Faults"});
+}
+
+syntax::Pou fault_function(Project& project) {
+  Coder coder(project.diagnostics, project.controller.position);
+  for (const char* input : {"Caller", "Kind", "Code"}) coder.declare(input, "DINT", Section::input);
+  const Expression log = coder.name(fault_log(project).variable);
+  const Expression stands = coder.code("_0.Kind <> 0 OR _0.Code <> 0", {log});
+  coder.put(
+      "_0.Time := LDT_TO_LINT(CURRENT_LDT()) / 1000; _0.Kind := TO_INT(Kind); "
+      "_0.Code := TO_INT(Code); _0.MajorEvents := _0.MajorEvents + 1; "
+      "_0.MajorFaultBits := _0.MajorFaultBits OR SHL(DINT#1, Kind AND 31);",
+      {log});
+  const auto run_if = [&](Expression condition, const Routine* routine) {
+    if (routine == nullptr) return;
+    coder.put_if(std::move(condition), [&] {
+      coder.put(coder.run(coder.call(coder.name(function_of(*routine, Pass::fault)), {})));
+    });
+  };
+  for (const auto& [key, program] : project.programs)
+    run_if(coder.code("Caller = _0", {coder.number(program.number)}), program.fault_routine);
+  run_if(stands, project.controller.fault_routine);
+  coder.put(coder.assign(coder.name(kFault), coder.negated(stands)));
+  syntax::Pou unit = coder.take_unit(PouKind::function, kFault);
+  unit.result = {.names = {unit.name}, .type = {.name = {"BOOL", coder.here()}}};
+  return unit;
+}
+
+void Lowering::raise(int fault) {
+  put(fmt::format("LOGIX__REQUIRE({}(_0, 4, _1));", kFault), {program_number(), number(fault)});
+}
+
+void Lowering::require(Expression condition, int fault) {
+  if (!recovers()) return put("LOGIX__REQUIRE(_0);", {std::move(condition)});
+  put_if(negated(std::move(condition)), [&] { raise(fault); });
+}
+
+Expression Lowering::in_range(std::span<const Expression> operands) {
+  guards_.clear();
+  subscripts_ = Subscripts::guarded;
+  for (const Expression& operand : operands) evaluate(operand);
+  subscripts_ = Subscripts::plain;
+  return all_guards();
+}
+
+void Lowering::lower_recovering(const Element& element) {
+  if (!recovers()) return lower_instruction(element);
+  std::vector<Expression> operands;
+  for (const std::string_view text : first_operands(element)) {
+    if (is_indirect(text)) operands.push_back(parse_operand(text, here(), routine_.language));
+  }
+  if (operands.empty()) return lower_instruction(element);
+  const std::string key = upper(element.name);
+  const Instruction* instruction = project_.add_ons.contains(key) ? nullptr : find_instruction(key);
+  const Runs runs = key == "JSR"             ? Runs::if_true
+                    : instruction == nullptr ? Runs::as_test
+                                             : instruction->runs;
+  settle();
+  const Expression before = power;
+  const Expression after = held(runs == Runs::as_test ? boolean(false) : before, "BOOL");
+  Expression is_sound = in_range(operands);
+  Block faulty = capture(
+      [&] { put_if(runs == Runs::if_true ? before : boolean(true), [&] { raise(kOutOfRange); }); });
+  Block sound = capture([&] {
+    lower_instruction(element);
+    put(assign(after, power));
+  });
+  put(when(std::move(is_sound), std::move(sound), std::move(faulty)));
+  power = after;
+}
+
+}  // namespace vplc::st::logix

@@ -1,0 +1,121 @@
+#include "st/front/l5x/stated_tags.hpp"
+
+#include "base/number.hpp"
+#include "st/front/l5x/reach.hpp"
+
+namespace vplc::st::logix {
+namespace {
+
+using syntax::Expression;
+using syntax::Form;
+
+/// A tag or a part of one. All elements of an array share one.
+struct Part {
+  std::string name;
+  Position position;
+  std::string type;
+  std::uint32_t count = 0;
+  std::vector<Part> parts;
+
+  Part& part(std::string_view wanted, Position where) {
+    const auto is_it = [&](const Part& each) { return upper(each.name) == upper(wanted); };
+    const auto found = std::ranges::find_if(parts, is_it);
+    return found != parts.end() ? *found : parts.emplace_back(Part{std::string(wanted), where});
+  }
+};
+
+Part& follow(Part& all, const Expression& path, Position position) {
+  if (path.form == Form::name) return all.part(path.text, position);
+  Part& whole = follow(all, path.operands.at(0), position);
+  if (path.form == Form::member) return whole.part(path.text, position);
+  const auto index = parse_number<std::uint16_t>(path.operands.back().text);
+  if (path.form != Form::index || path.operands.size() != 2 || !index)
+    fail(position, "expected members, and single subscripts that are numbers");
+  whole.count = std::max<std::uint32_t>(whole.count, *index + 1);
+  return whole.part("", position);
+}
+
+const DataType& type_of(const Part& part, const std::string& path, Types& types) {
+  if (part.parts.empty()) {
+    if (part.type.empty()) {
+      fail(part.position,
+           "the export does not give the type of {}; state it after the address, as in "
+           "\"%ID4 : REAL\", or by itself if only its bits have addresses",
+           path);
+    }
+    const DataType& type = types.find(part.type, part.position);
+    if (type.is(Shape::unknown)) fail(part.position, "there is no type {}", part.type);
+    return type;
+  }
+  if (!part.type.empty() || (part.count > 0 && part.parts.size() > 1))
+    fail(part.position, "the entries for {} do not agree on what it is", path);
+  if (part.count > 0) {
+    return types.array_of(type_of(part.parts[0], path + ":Element", types),
+                          fmt::to_string(part.count), part.position);
+  }
+  std::vector<Tag> members;
+  members.reserve(part.parts.size());
+  for (const Part& each : part.parts)
+    members.push_back({each.name, &type_of(each, path + ':' + each.name, types), each.position});
+  return types.structure_of(path, std::move(members), /*is_exact=*/false);
+}
+
+/// Such as Local:1:I or Drive:O1.
+bool is_of_module(const std::string& tag) {
+  const std::size_t colon = tag.rfind(':');
+  const std::string suffix = upper(tag.substr(colon + 1));
+  return colon != std::string::npos && !suffix.empty() && suffix.size() <= 3 &&
+         std::string_view("IOCS").find(suffix[0]) != std::string_view::npos &&
+         !upper(tag).starts_with("PROGRAM:");
+}
+
+}  // namespace
+
+Wiring::Wiring(std::string_view text) {
+  text = trimmed(text);
+  const std::size_t colon = text.find(':');
+  if (colon != std::string_view::npos) {
+    address = upper(trimmed(text.substr(0, colon)));
+    type = upper(trimmed(text.substr(colon + 1)));
+  } else {
+    (text.starts_with('%') ? address : type) = upper(text);
+  }
+}
+
+Position position_of(Project& project, const std::string& path, const std::string& value) {
+  return project.diagnostics.within({}, project.controller.position,
+                                    fmt::format("\"{}\" = \"{}\" in `tags`", path, upper(value)));
+}
+
+void add_stated_tags(Project& project, const Dialect& dialect) {
+  if (project.rules < Level::k0_8 || !is_part(project)) return;
+  Part all;
+  for (const auto& entry : dialect.wired_tags) {
+    const std::string& text = entry.first;
+    const std::string tag = text.substr(0, text.find_first_of(".["));
+    if (!is_of_module(tag) || project.controller.tags.find(tag) != nullptr) continue;
+    project.attempt([&] {
+      const Position position = position_of(project, text, entry.second);
+      const Expression path = parse_operand(text, position, Language::ladder);
+      if (path.form == Form::part) return void(follow(all, path.operands[0], position));
+      const Wiring wiring(entry.second);
+      const bool is_bit = wiring.type.empty() && wiring.address.find('.') != std::string::npos;
+      const std::string type = is_bit ? "BOOL" : wiring.type;
+      Part& part = follow(all, path, position);
+      if (!part.type.empty() && !type.empty() && part.type != type)
+        fail(position, "another entry gives this the type {}", part.type);
+      if (!type.empty()) part.type = type;
+    });
+  }
+  for (const Part& tag : all.parts) {
+    project.attempt([&] {
+      project.controller.tags.add({.name = tag.name,
+                                   .type = &type_of(tag, tag.name, project.types),
+                                   .position = tag.position,
+                                   .variable = tag.name,
+                                   .is_connected = true});
+    });
+  }
+}
+
+}  // namespace vplc::st::logix
