@@ -4,6 +4,8 @@
 #include "base/file.hpp"
 #include "st/check/checker.hpp"
 #include "st/emit/task_inputs.hpp"
+#include "st/front/codesys/application.hpp"
+#include "st/front/codesys/unreached.hpp"
 #include "st/front/excerpt.hpp"
 #include "st/front/folders.hpp"
 #include "st/front/stand_ins.hpp"
@@ -13,6 +15,7 @@
 #include "st/image/loose_indexes.hpp"
 #include "st/library/blocks.hpp"
 #include "st/library/motion.hpp"
+#include "st/library/vendors.hpp"
 #include "st/limits.hpp"
 #include "st/study.hpp"
 #include "st/survey/translation.hpp"
@@ -47,11 +50,14 @@ void check_in_survey(const std::vector<Source>& sources, const StandIns& stand_i
   });
 }
 
+/// What becomes of the code in CODESYS's and TwinCAT's files that nothing uses.
+enum class Unused : std::uint8_t { kept, dropped };
+
 /// Gives nothing if it has added to `needs`. With a `student`, it emits no code. The last source
 /// gets the library's text.
 std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnostics& diagnostics,
                                           const CompileOptions& options, CounterNeeds& needs,
-                                          const Student& student) {
+                                          const Student& student, Unused unused) {
   if (student) diagnostics.keep_marks();
   syntax::Tree user;
   syntax::Tree library;
@@ -62,13 +68,24 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
     if (is_twincat_project(sources[file].name))
       diagnostics.attempt([&] { excluded.read(sources[file].text, file); });
   }
-  const StandIns stand_ins(sources, options.dialect.rules, diagnostics);
+  const bool is_new = options.dialect.rules >= Level::k0_8;
+  Dialect dialect = options.dialect;
+  if (dialect.tool == Tool::unknown && std::ranges::any_of(sources, is_codesys_tasks, &Source::name))
+    dialect.tool = Tool::codesys;
+  StandIns stand_ins(sources, options.dialect.rules, diagnostics);
   Translation result{std::make_unique<Module>()};
   std::string motion;
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
     if (file + 1 == sources.size()) {
+      // In a survey, code that could not be read may use any other.
+      const Findings* const findings = diagnostics.findings();
+      if (unused == Unused::dropped && is_new && (findings == nullptr || !findings->has_errors()))
+        drop_unreached(user, tools, diagnostics);
       motion = motion_library(user, options.dialect, tools);
-      sources[file].text =
+      // They may use the standard blocks, which come by what the sources mention.
+      if (is_new && !logix::is_export(sources[0].text))
+        sources[file].text = vendor_library(user, diagnostics);
+      sources[file].text +=
           standard_blocks(sources, needs.kinds, std::ranges::count(tools, Tool::openplc) > 0) +
           motion;
     }
@@ -79,9 +96,10 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
     }
     excerpts[file] =
         excerpts_of(sources[file], file, excluded,
-                    file + 1 < sources.size() ? options.dialect : Dialect(), diagnostics);
+                    file + 1 < sources.size() ? dialect : Dialect(), diagnostics);
     for (Excerpt& excerpt : excerpts[file]) {
       std::vector<Token> tokens = tokenize(excerpt, diagnostics);
+      if (is_new && is_global_list(sources[file].name)) drop_own_namespace(tokens, excerpt.list);
       stand_ins.unqualify(tokens);
       const bool is_text = !is_xml(sources[file].text);
       tools[file] = is_text ? tool_of(excerpt, tokens, diagnostics) : excerpt.tool;
@@ -176,15 +194,26 @@ void require_one_program(const std::vector<Source>& sources, const CompileOption
                      ": `tags` is for a Logix export; locate these variables with AT");
 }
 
-Translation translate_for(const Student& student, const std::vector<Source>& sources,
-                          const CompileOptions& options) {
-  require_one_program(sources, options);
+Translation translate_once(const Student& student, const std::vector<Source>& sources,
+                           const CompileOptions& options, Unused unused) {
   for (CounterNeeds needs;;) {
     std::vector<Source> all = with_library(sources);
     Diagnostics diagnostics(all);
-    if (auto result = translate_with(all, diagnostics, options, needs, student))
+    if (auto result = translate_with(all, diagnostics, options, needs, student, unused))
       return std::move(*result);
   }
+}
+
+/// A program that is sound as a whole keeps all its code, for people to read.
+Translation translate_for(const Student& student, const std::vector<Source>& sources,
+                          const CompileOptions& options) {
+  require_one_program(sources, options);
+  try {
+    return translate_once(student, sources, options, Unused::kept);
+  } catch (const InputError&) {
+    if (options.dialect.rules < Level::k0_8 || logix::is_export(sources[0].text)) throw;
+  }
+  return translate_once(student, sources, options, Unused::dropped);
 }
 
 }  // namespace
@@ -197,7 +226,7 @@ void translate_for_survey(const std::vector<Source>& sources, const CompileOptio
     Findings& findings = begin();
     Diagnostics diagnostics(all, &findings);
     try {
-      if (translate_with(all, diagnostics, options, needs, nullptr)) return;
+      if (translate_with(all, diagnostics, options, needs, nullptr, Unused::dropped)) return;
     } catch (const Findings::End&) {
       return findings.name_places(diagnostics);
     }

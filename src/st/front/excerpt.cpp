@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "st/front/codesys/application.hpp"
 #include "st/front/folders.hpp"
 #include "st/front/openplc/openplc.hpp"
 #include "st/front/xml/xml_file.hpp"
@@ -32,6 +33,19 @@ std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
     });
     return excerpts;
   }
+  if (is_codesys_tasks(source.name)) {
+    diagnostics.attempt([&] {
+      if (dialect.rules < Level::k0_8) {
+        throw CompileError{
+            {file},
+            "CODESYS's tasks are not supported by the rules of 0.7; give `vplc upgrade --commit` "
+            "first, or name the other files",
+            true};
+      }
+      excerpts.push_back(read_codesys_tasks(source.text, file));
+    });
+    return excerpts;
+  }
   if (!is_xml(source.text)) {
     excerpts.push_back({{{source.text, {file}}},
                         std::filesystem::path(source.name).stem(),
@@ -39,7 +53,7 @@ std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
     return excerpts;
   }
   diagnostics.attempt([&] {
-    const XmlFile xml(source.text, file, dialect.tool, dialect.order);
+    const XmlFile xml(source.text, file, dialect.tool, dialect.order, dialect.rules);
     const std::string_view kind = xml.root().name();
     if (kind == "TcPlcObject") {
       excerpts = read_twincat(xml, excluded, diagnostics);

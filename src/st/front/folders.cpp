@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "st/front/codesys/application.hpp"
 #include "st/front/twincat/exclusions.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/source.hpp"
@@ -48,9 +49,17 @@ bool is_in_openplc_part(fs::path path, std::string_view part, int depth) {
   return path.filename() == part && is_openplc_folder(path.parent_path());
 }
 
+/// The types and tasks of an application that CODESYS keeps as files.
+bool is_application_file(const fs::path& file) {
+  static const std::set<std::string> endings{".struct", ".enum", ".alias", ".union"};
+  const auto is_application = [](const fs::path& part) { return part.extension() == ".iecapp^"; };
+  return (endings.contains(file.extension()) || is_codesys_tasks(file)) &&
+         std::ranges::any_of(weakly_canonical(file), is_application);
+}
+
 bool is_program_file(const fs::path& file) {
   const std::string ending = upper(file.extension().string());
-  return (ending == ".ST" && !is_backup(file)) || is_twincat_file(file) ||
+  return is_global_list(file) || ending == ".DUT" || is_application_file(file) || (ending == ".ST" && !is_backup(file)) || is_twincat_file(file) ||
          is_twincat_project(file) || ending == ".L5X" || is_openplc_unit(file) ||
          (ending == ".DT" && is_in_openplc_part(file, "datatypes", 1)) ||
          (is_openplc_project(file) && is_openplc_folder(file.parent_path())) ||
@@ -67,7 +76,7 @@ std::string_view foreign_language_of(const fs::path& file) {
       {"Siemens SCL", {".SCL", ".S7DCL"}},
       {"a Rockwell project that is not exported as L5X", {".L5K"}},
       {"a program file of another kind",
-       {".IECST", ".IEC", ".POU", ".GVL", ".DUT", ".EXP", ".VAR", ".TYP", ".FUN"}}};
+       {".IECST", ".IEC", ".POU", ".EXP", ".VAR", ".TYP", ".FUN"}}};
   const std::string ending = upper(file.extension().string());
   if ((ending == ".CPP" || ending == ".PY") && is_in_openplc_part(file, "pous", 2))
     return "a block in C++ or Python";
@@ -75,14 +84,6 @@ std::string_view foreign_language_of(const fs::path& file) {
     if (own.contains(ending)) return language;
   }
   return "";
-}
-
-/// Of a project that CODESYS keeps as files. A program that needs one fails for the unknown type,
-/// so only a survey names it.
-bool is_type_file(const fs::path& file) {
-  const auto is_application = [](const fs::path& part) { return part.extension() == ".iecapp^"; };
-  return (file.extension() == ".struct" || file.extension() == ".enum") &&
-         std::ranges::any_of(absolute(file), is_application);
 }
 
 /// What `vplc backup --all` has made or is making: a description, and a folder of backups alone.
@@ -128,8 +129,6 @@ std::set<fs::path> all_files_in(const fs::path& folder, std::vector<fs::path>& l
     } else if (entry->is_regular_file() && is_program_file(entry->path())) {
       files.insert(entry->path());
     } else if (entry->is_regular_file()) {
-      if (foreign != nullptr && is_type_file(entry->path()))
-        foreign->push_back({entry->path(), "a type in a file of its own"});
       if (const std::string_view language = foreign_language_of(entry->path()); !language.empty()) {
         if (foreign != nullptr) {
           foreign->push_back({entry->path(), language});

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "st/front/text/parser.hpp"
+#include "st/library/vendors.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/findings.hpp"
 
@@ -59,7 +60,7 @@ std::set<std::string> names_in(const std::vector<Source>& sources, std::uint32_t
 }  // namespace
 
 StandIns::StandIns(const std::vector<Source>& sources, Level rules, Diagnostics& diagnostics)
-    : diagnostics_(diagnostics) {
+    : diagnostics_(diagnostics), has_vendors_(rules >= Level::k0_8) {
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
     const std::string& text = sources[file].text;
     if (is_xml(text)) continue;
@@ -86,8 +87,12 @@ StandIns::StandIns(const std::vector<Source>& sources, Level rules, Diagnostics&
   }
 }
 
-void StandIns::unqualify(std::vector<Token>& tokens) const {
-  if (libraries_.empty()) return;
+void StandIns::unqualify(std::vector<Token>& tokens) {
+  const auto is_vendor = [](const Token& token) {
+    return token.text.size() > 4 && token.text[3] == '_' &&
+           vendor_names().contains(upper(token.text));
+  };
+  if (libraries_.empty() && !(has_vendors_ && std::ranges::any_of(tokens, is_vendor))) return;
   std::vector<Token> kept;
   for (std::size_t at = 0; at < tokens.size(); ++at) {
     const bool begins_path =
@@ -97,9 +102,14 @@ void StandIns::unqualify(std::vector<Token>& tokens) const {
          begins_path && dot + 1 < tokens.size() && tokens[dot].text == "."; dot += 2) {
       library += (library.empty() ? "" : ".") + upper(tokens[dot - 1].text);
       if (library.size() > kMaxNameLength) break;
-      const auto names = libraries_.find(library);
-      if (names == libraries_.end() || !names->second.contains(upper(tokens[dot + 1].text)))
-        continue;
+      const std::string name = upper(tokens[dot + 1].text);
+      const auto is_in = [&](const auto& libraries) {
+        return libraries.contains(library) && libraries.at(library).contains(name);
+      };
+      if (!is_in(libraries_)) {
+        if (!has_vendors_ || !is_in(vendor_names())) continue;
+        from_vendors_.try_emplace(name, tokens[at].position);
+      }
       at = dot + 1;
       break;
     }
@@ -109,6 +119,18 @@ void StandIns::unqualify(std::vector<Token>& tokens) const {
 }
 
 void StandIns::check(const syntax::Tree& user) const {
+  const auto check_own = [&](syntax::Name own) {
+    const auto use = from_vendors_.find(upper(own.text));
+    if (use == from_vendors_.end() || has(own.position.file)) return;
+    diagnostics_.refuse(use->second, fmt::format("a library's {0} beside the project's own is not "
+                                                 "supported; rename the project's {0}",
+                                                 own.text));
+  };
+  for (const syntax::Declaration& type : user.types) check_own(type.names.at(0));
+  for (const syntax::Pou& pou : user.pous) {
+    check_own(pou.name);
+    for (const syntax::Pou& member : pou.members) check_own(member.name);
+  }
   if (files_.empty()) return;
   check_names(user.globals);
   for (const syntax::Pou& pou : user.pous) {

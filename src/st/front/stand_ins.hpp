@@ -16,8 +16,9 @@ class StandIns {
   /// Reports each that is marked as unfinished.
   StandIns(const std::vector<Source>& sources, Level rules, Diagnostics& diagnostics);
 
-  /// Drops the `Library.` before each name that a stand-in for that library declares.
-  void unqualify(std::vector<Token>& tokens) const;
+  /// Drops the `Library.` before each name that a stand-in for that library declares, or that vplc has
+  /// of it.
+  void unqualify(std::vector<Token>& tokens);
   /// Reports each unit of a stand-in that has no code, and each variable with a library's name.
   void check(const syntax::Tree& user) const;
   [[nodiscard]] bool has(std::uint32_t file) const { return files_.contains(file); }
@@ -31,6 +32,9 @@ class StandIns {
   std::map<std::uint32_t, bool> files_;
   /// The names in each library. All are in capitals.
   std::map<std::string, std::set<std::string>> libraries_;
+  /// Whether vplc's own parts of libraries count, and the first place that qualifies each of those.
+  bool has_vendors_;
+  std::map<std::string, Position> from_vendors_;
 };
 
 }  // namespace vplc::st

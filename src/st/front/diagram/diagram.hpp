@@ -105,6 +105,8 @@ struct Diagram {
   Rules rules = Rules::codesys;
   std::vector<Note> notes;
   Order sequence = Order::by_position;
+  /// It is a CFC of CODESYS, in which just the elements that have an `order` take a turn.
+  bool is_numbered = false;
 };
 
 }  // namespace vplc::st::diagram

@@ -134,7 +134,7 @@ void Lowering::run_block(std::size_t index) {
       std::move(arguments));
   if (!result || readers[*result] == 0) {
     statements_.push_back(builder_.run(std::move(call)));
-  } else if (reads_once_ && readers[*result] == 1 && !has_outputs &&
+  } else if (reads_once_ && !diagram_.is_numbered && readers[*result] == 1 && !has_outputs &&
              !outputs_.contains({index, *result})) {
     // CODESYS makes one expression of such boxes, so an INT does not wrap between them.
     outputs_[{index, *result}] = std::move(call);

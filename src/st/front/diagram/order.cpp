@@ -112,7 +112,9 @@ std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, 
   Indexes waiting;
   for (std::size_t index = 0; index < elements.size(); ++index) {
     const Element& element = elements[index];
-    if (diagram.rules == Rules::codesys) {
+    if (diagram.is_numbered) {
+      if (element.order) turns.push_back(index);
+    } else if (diagram.rules == Rules::codesys) {
       if (element.kind != Kind::rail && wiring.uses(index).empty()) turns.push_back(index);
     } else if (acts(element) && element.order && element.kind != Kind::coil) {
       turns.push_back(index);
@@ -121,7 +123,7 @@ std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, 
     }
   }
   std::ranges::stable_sort(turns, {}, [&](std::size_t index) {
-    return diagram.rules == Rules::codesys ? elements[index].network
+    return diagram.rules == Rules::codesys && !diagram.is_numbered ? elements[index].network
                                            : elements[index].order.value_or(0);
   });
   for (Indexes* list : {&placed, &waiting}) {

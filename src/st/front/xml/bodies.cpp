@@ -4,6 +4,7 @@
 #include "st/front/sfc/plcopen_chart.hpp"
 #include "st/front/sfc/twincat_chart.hpp"
 #include "st/front/text/unsupported.hpp"
+#include "st/front/twincat/cfc.hpp"
 #include "st/front/twincat/networks.hpp"
 
 namespace vplc::st {
@@ -42,6 +43,8 @@ syntax::Block read_body(const XmlFile& xml, pugi::xml_node holder, syntax::Build
     return sfc::read_plcopen_chart(xml, body, builder);
   if (word == "<SFC>") return sfc::read_twincat_chart(xml, body, builder);
   if (word == "<NWL>") return diagram::lower(read_networks(xml, body, builder), builder);
+  if (word == "<CFC>" && !body.child("XmlArchive").empty() && xml.rules() >= Level::k0_8)
+    return diagram::lower(read_cfc(xml, body, builder), builder);
   const auto scope = builder.enter(xml.position(body.empty() ? holder : body), "");
   note_unread(holder, builder.diagnostics());
   builder.diagnostics().refuse(builder.here(),

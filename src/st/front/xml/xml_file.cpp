@@ -40,8 +40,8 @@ void collect_text(pugi::xml_node element, std::string& text, pugi::xml_node& fir
 
 }  // namespace
 
-XmlFile::XmlFile(std::string_view text, std::uint32_t file, Tool tool, Order order)
-    : text_(text), tool_(tool), order_(order), milestones_{{file}} {
+XmlFile::XmlFile(std::string_view text, std::uint32_t file, Tool tool, Order order, Level rules)
+    : text_(text), tool_(tool), order_(order), rules_(rules), milestones_{{file}} {
   for (std::size_t at = 0; at < text.size(); at += kMilestoneBytes) {
     milestones_.push_back(after(milestones_.back(), text.substr(at, kMilestoneBytes)));
   }

@@ -10,9 +10,9 @@ namespace vplc::st {
 
 class XmlFile {
  public:
-  /// `text` must outlive this. The last two are the settings of a Dialect.
+  /// `text` must outlive this. The last three are the settings of a Dialect.
   XmlFile(std::string_view text, std::uint32_t file, Tool tool = Tool::unknown,
-          Order order = Order::unstated);
+          Order order = Order::unstated, Level rules = kNewestLevel);
 
   [[nodiscard]] pugi::xml_node root() const { return document_.document_element(); }
   [[nodiscard]] Position position(pugi::xml_node node) const;
@@ -23,6 +23,8 @@ class XmlFile {
   /// The element's name as the list of such features has it: <NAME>.
   static std::string word_of(pugi::xml_node element);
   [[nodiscard]] Tool tool() const;
+  [[nodiscard]] Order order() const { return order_; }
+  [[nodiscard]] Level rules() const { return rules_; }
   /// Made when it is first needed.
   [[nodiscard]] const plcopen::Survey& survey() const {
     return survey_ ? *survey_ : survey_.emplace(root(), order_);
@@ -34,6 +36,7 @@ class XmlFile {
   std::string_view text_;
   Tool tool_;
   Order order_;
+  Level rules_;
   /// The positions of evenly spaced bytes, since a file may be one long line.
   std::vector<Position> milestones_;
   pugi::xml_document document_;
