@@ -1,0 +1,443 @@
+// What a whole Logix controller has besides its rungs. The expected values follow Rockwell's manuals
+// 1756-PM014 (faults), PM009 (FBD), RM003 (MSG and GSV) and RM006 (process blocks).
+#include <cmath>
+
+#include "st/logix_export.hpp"
+#include "st/machine.hpp"
+
+namespace vplc::st::l5x {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using namespace std::chrono_literals;
+
+const CompileOptions kOldRules{.dialect = {.rules = Level::k0_7}};
+
+std::string with(std::string text, std::string_view old, std::string_view replacement) {
+  return text.replace(text.find(old), old.size(), replacement);
+}
+
+std::string program(std::string_view name, const std::string& routines) {
+  return fmt::format("<Program Name='{}' MainRoutineName='Main'><Routines>{}</Routines></Program>",
+                     name, routines);
+}
+
+const std::string kRecord = "<DataType Name='Record'><Members>" +
+                            tags("Low,High:DINT Type,Code:INT Info:DINT:8", "Member") +
+                            "</Members></DataType>";
+const std::string kClear = "CLR(r.Type)CLR(r.Code)SSV(Program,THIS,MajorFaultRecord,r.Low)";
+
+/// The controller's handler notes each fault, and clears it if `Clears` is set.
+std::string handled(const std::string& routines, const std::string& add_ons = "") {
+  const Project project{
+      .tags = tags("r:Record list:DINT:4 i,x,y,Kind,Code,Count:DINT Clears,Go,Out:BOOL t:TIMER "
+                   "c:CONTROL") +
+              (add_ons.empty() ? "" : tags("a,b:Pick")),
+      .routines = routines,
+      .types = kRecord,
+      .add_ons = add_ons,
+      .other_programs =
+          program("H", ladder({"GSV(Program,THIS,MajorFaultRecord,r.Low)MOV(r.Type,Kind)"
+                               "MOV(r.Code,Code)GSV(FaultLog,,MajorEvents,Count)",
+                               add_ons.empty() ? "NOP()" : "Pick(b,y)", "XIC(Clears)" + kClear}))};
+  return with(project.text(), "<Controller>", "<Controller MajorFaultProgram='H'>");
+}
+
+TEST(LogixFaults, AClearedFaultSkipsOnlyItsInstruction) {
+  const std::string text = handled(ladder({"XIC(Go)MOV(7,list[i])ADD(x,1,x)", "ADD(y,1,y)"}));
+  Machine machine(text);
+  machine.set("Clears", "TRUE");
+  machine.set("i", "4");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Count x y"), "0 0 1");  // A false rung works out no subscript.
+  machine.set("Go", "TRUE");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Kind Code Count x y list[3]"), "4 20 1 1 2 0");
+  machine.set("i", "3");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Count list[3]"), "1 7");
+  EXPECT_THAT(errors_of(text, kOldRules), HasSubstr("MajorFaultProgram is not supported"));
+}
+
+TEST(LogixFaults, OneThatIsNotClearedStopsTheScanAtItsInstruction) {
+  Machine machine(handled(ladder({"NOP()", "MOV(list[i],x)"})));
+  machine.set("i", "-1");
+  EXPECT_THAT(machine.scan(), HasSubstr("rung 1, MOV(list[i],x)"));
+}
+
+TEST(LogixFaults, ATestThatFaultsIsFalseAndATimerIsLeftAlone) {
+  Machine machine(handled(ladder({"XIO(list[0].[i])OTE(Out)", "TON(t,?,?)", "FFL(x,list,c,?,?)"})));
+  machine.set("Clears", "TRUE");
+  machine.set("t.PRE", "500");
+  EXPECT_EQ(machine.trace("i", "0 32 1", "Out"), "TRUE FALSE TRUE");
+  machine.set("t.PRE", "-1");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Code t.DN"), "34 FALSE");
+  machine.set("t.PRE", "500");
+  machine.set("c.LEN", "9");
+  machine.set("c.POS", "6");
+  machine.set("c.EN", "FALSE");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Code c.POS"), "20 6");
+}
+
+TEST(LogixFaults, AnAssignmentInTextRecoversToo) {
+  Machine machine(handled(structured("x := list[list[i]];\ny := y + 1;")));
+  machine.set("Clears", "TRUE");
+  machine.set("list[1]", "9");
+  EXPECT_EQ(machine.trace("i", "0 1 5", "Count"), "0 1 2");
+  EXPECT_EQ(machine.get("y"), "3");
+}
+
+const std::string kPick =
+    "<AddOnInstructionDefinition Name='Pick'><Parameters>" +
+    tags("At:DINT", "Parameter", "Usage='Input' Required='true'") + "</Parameters><LocalTags>" +
+    tags("Own:DINT:2", "LocalTag") + "</LocalTags><Routines>" +
+    ladder({"MOV(1,Own[At])"}, "Logic") + "</Routines></AddOnInstructionDefinition>";
+
+TEST(LogixFaults, TheProgramsOwnRoutineComesFirstAlsoFromAnAddOn) {
+  const std::string own = ladder({"ADD(x,1,x)", "XIC(Go)" + kClear}, "Own");
+  Machine machine(with(handled(ladder({"Pick(a,i)"}) + own, kPick), "<Program Name='P'",
+                       "<Program FaultRoutineName='Own' Name='P'"));
+  machine.set("i", "2");
+  machine.set("Go", "TRUE");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("x Count"), "1 0");
+  machine.set("Go", "FALSE");
+  machine.set("Clears", "TRUE");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("x Count"), "2 2");
+  machine.set("y", "2");  // Now the handler faults too.
+  EXPECT_THAT(machine.scan(), HasSubstr("MOV(1,Own[At])"));
+}
+
+TEST(LogixFaults, CodeCanRaiseItsOwn) {
+  Machine machine(handled(
+      ladder({"XIC(Go)MOV(4,r.Type)MOV(990,r.Code)SSV(Program,THIS,MajorFaultRecord,r.Low)"})));
+  machine.set("Clears", "TRUE");
+  EXPECT_EQ(machine.trace("Go", "FALSE TRUE", "Code"), "0 990");
+  machine.set("Clears", "FALSE");
+  EXPECT_THAT(machine.scan(), HasSubstr("SSV"));
+}
+
+TEST(LogixSystem, TellsOfTasksModulesAndTheFaultLog) {
+  const auto module = [](std::string_view name, std::string_view more) {
+    return fmt::format(
+        "<Module Name='{}' {}><Communications><Connections><Connection/></Connections>"
+        "</Communications></Module>",
+        name, more);
+  };
+  const Project project{
+      .tags = tags("Light,Bits,Rate,Dog,Rank:DINT"),
+      .routines = ladder({"GSV(Module,,LedStatus,Light)",
+                          "SSV(FaultLog,,MinorFaultBits,Light)GSV(FaultLog,,MinorFaultBits,Bits)"}),
+      .modules = "<Module Name='Local'/>" + module("A", "") + module("B", "") +
+                 module("Off", "Inhibited='true'"),
+      .other_programs = program("Q", ladder({"GSV(Task,THIS,Rate,Rate)GSV(Task,F,Watchdog,Dog)"
+                                             "GSV(Task,THIS,Priority,Rank)"})),
+      .other_tasks =
+          "<Task Name='F' Type='PERIODIC' Rate='10' Priority='6' Watchdog='500'>"
+          "<ScheduledPrograms><ScheduledProgram Name='Q'/></ScheduledPrograms></Task>"};
+  Machine machine(project.text());
+  EXPECT_EQ(machine.trace("A:Module.Connected", "FALSE TRUE", "Light"), "1 2");
+  EXPECT_EQ(machine.trace("B:Module.Connected", "TRUE", "Light"), "3");
+  EXPECT_EQ(machine.get_all("Bits Rate Dog Rank"), "3 10000 500000 6");
+}
+
+std::string messaging(std::string_view settings, const std::string& rung = "XIC(Go)MSG(m)") {
+  return Project{.tags = tags("Go:BOOL Data:INT:6 Level:REAL") +
+                         fmt::format("<Tag Name='m' DataType='MESSAGE'><Data Format='Message'>"
+                                     "<MessageParameters {}/></Data></Tag>",
+                                     settings),
+                 .routines = ladder({rung})}
+      .text();
+}
+
+TEST(LogixMessages, AReadMovesItsDataOnceForEachRise) {
+  Machine machine(
+      messaging("MessageType='CIP Data Table Read' RequestedLength='2' LocalElement='Data[3]'"));
+  EXPECT_THAT(machine.program().unwired_inputs(),
+              ElementsAre("m:Message.Connected", "m:Message.Reply"));
+  machine.set("m:Message.Connected", "TRUE");
+  machine.set("m:Message.Reply[1]", "8");
+  machine.set("Data[5]", "1");
+  EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.FLAGS"), "0 132 160");  // EN EW, then EN DN.
+  EXPECT_EQ(machine.get_all("Data[4] Data[5]"), "8 1");
+  machine.set("m:Message.Reply[1]", "9");
+  EXPECT_EQ(machine.trace("Go", "TRUE FALSE TRUE FALSE", "Data[4]"), "8 8 8 9");
+  EXPECT_EQ(machine.get_all("m.EN m.DN m.ER"), "FALSE TRUE FALSE");
+}
+
+TEST(LogixMessages, OneWithNoPeerWaitsAndThenFails) {
+  Machine machine(
+      messaging("MessageType='CIP Data Table Write' RequestedLength='1' LocalElement='Level'"),
+      {.period = 10s});
+  machine.set("Level", "2.5");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE TRUE", "m.ST"), "FALSE TRUE TRUE TRUE FALSE");
+  EXPECT_EQ(machine.get_all("m.ER m.DN m.ERR m.EXERR m:Message.Request"), "TRUE FALSE 1 516 0.0");
+  machine.set("m:Message.Connected", "TRUE");
+  EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.ER"), "TRUE FALSE FALSE");
+  EXPECT_EQ(machine.get_all("m.DN m.ERR m:Message.Request"), "TRUE 0 2.5");
+}
+
+TEST(LogixMessages, AnAttributeComesFromAnAddress) {
+  const CompileOptions wired{.dialect = {.wired_tags = {{"m:Message.Connected", "%IX0.0"},
+                                                        {"m:Message.Reply", "%ID4"}}}};
+  Machine machine(
+      messaging("MessageType='CIP Generic' ServiceCode='16#000e' DestinationTag='Level'"), wired);
+  EXPECT_THAT(machine.program().unwired_inputs(), IsEmpty());
+  machine.set("%IX0.0", "TRUE");
+  machine.set("%ID4", "1.5");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE", "Level"), "0.0 1.5");
+}
+
+TEST(LogixMessages, WhatNoLinkCanCarryIsRefused) {
+  const char* const read = "MessageType='CIP Data Table Read' LocalElement='Data[3]' ";
+  EXPECT_THAT(errors_of(messaging("MessageType='CIP Generic' ServiceCode='16#004b'")),
+              HasSubstr("CIP service 16#4B is not supported"));
+  EXPECT_THAT(errors_of(messaging(fmt::format("{} RequestedLength='4'", read))),
+              HasSubstr("it is longer than Data"));
+  EXPECT_THAT(errors_of(messaging(fmt::format("{} RequestedLength='1'", read),
+                                  "MOV(2,m.Instance)MSG(m)")),
+              HasSubstr("the member Instance of a MESSAGE is not supported"));
+}
+
+/// A tag with the members that its saved value shows, from words such as `In,Out:REAL Gain:REAL=1`.
+std::string shown(std::string_view name, std::string_view type, const std::string& words) {
+  std::string members;
+  std::istringstream stream("EnableIn,EnableOut:BOOL " + words);
+  for (std::string word; stream >> word;) {
+    const std::size_t sign = word.find('=');
+    members += tags(word.substr(0, sign), "DataValueMember",
+                    fmt::format("Value='{}'", sign == std::string::npos ? "0" : word.substr(sign + 1)));
+  }
+  return fmt::format(
+      "<Tag Name='{0}' DataType='{1}'><Data Format='Decorated'><Structure DataType='{1}'>{2}"
+      "</Structure></Data></Tag>",
+      name, type, members);
+}
+
+/// Elements are numbered from 0. Wires are words such as `0>1.SourceA`, and `~` assumes its data.
+std::string sheet(const std::vector<std::string>& elements, const std::string& wires) {
+  std::string text = "<Sheet Number='1'>";
+  for (std::size_t id = 0; id < elements.size(); ++id)
+    text += fmt::format("<{} ID='{}'/>", elements[id], id);
+  std::istringstream stream(wires);
+  for (std::string wire; stream >> wire;) {
+    const std::size_t sign = wire.find_first_of(">~");
+    const auto end = [](const std::string& side, const std::string& pin) {
+      const std::size_t dot = pin.find('.');
+      return fmt::format("{0}ID='{1}' {0}Param='{2}'", side, pin.substr(0, dot),
+                         dot == std::string::npos ? "" : pin.substr(dot + 1));
+    };
+    text += fmt::format("<{} {} {}/>", wire[sign] == '~' ? "FeedbackWire" : "Wire",
+                        end("From", wire.substr(0, sign)), end("To", wire.substr(sign + 1)));
+  }
+  return text + "</Sheet>";
+}
+
+std::string drawn(const std::string& sheets) {
+  return "<Routine Name='Main' Type='FBD'><FBDContent>" + sheets + "</FBDContent></Routine>";
+}
+
+const std::string kMath = "SourceA,SourceB,Dest:REAL";
+
+TEST(LogixSheets, ReferencesAreLatchedAndWiresGiveTheOrder) {
+  const Project project{
+      tags("x,y:DINT") + shown("sum", "FBD_MATH", kMath) + shown("twice", "FBD_MATH", kMath),
+      drawn(sheet({"ORef Operand='x'", "Block Type='MUL' Operand='twice'", "ICon Name='n'",
+                   "IRef Operand='2'"},
+                  "1.Dest>0 2>1.SourceA 3>1.SourceB") +
+            sheet({"Block Type='ADD' Operand='sum'", "IRef Operand='x'", "IRef Operand='1'",
+                   "OCon Name='n'", "ORef Operand='y'"},
+                  "1>0.SourceA 2>0.SourceB 0.Dest>3 1>4"))};
+  Machine machine(project.text());
+  EXPECT_EQ(machine.scan(2), "");
+  EXPECT_EQ(machine.get_all("x y sum.EnableOut"), "6 2 TRUE");
+  EXPECT_THAT(errors_of(project.text(), kOldRules), HasSubstr("in FBD are not supported"));
+}
+
+TEST(LogixSheets, ALoopTakesTheLastScansValueWhereItIsMarked) {
+  const auto counting = [](const std::string& back) {
+    return Project{tags("Go:BOOL") + shown("sum", "FBD_MATH", kMath) +
+                       shown("copy", "FBD_MATH_ADVANCED", "Source,Dest:REAL"),
+                   drawn(sheet({"Block Type='ABS' Operand='copy'", "Block Type='ADD' Operand='sum'",
+                                "IRef Operand='1'", "IRef Operand='Go'"},
+                               "1.Dest>0.Source 2>1.SourceB 3>1.EnableIn " + back))}
+        .text();
+  };
+  Machine machine(counting("0.Dest~1.SourceA"));
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE FALSE TRUE", "copy.Dest"), "1.0 2.0 2.0 3.0");
+  EXPECT_THAT(errors_of(counting("0.Dest>1.SourceA")), HasSubstr("this loop of wires needs one"));
+}
+
+TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {
+  const Project project{
+      .tags = tags("Go,Done:BOOL n:DINT t:FBD_TIMER a:Pick") +
+              shown("low", "FBD_COMPARE", "SourceA:REAL SourceB:REAL=3 Dest:BOOL") +
+              shown("both", "FBD_BOOLEAN_AND", "In1,In2,In3,In4,In5,In6,In7,In8:BOOL=1 Out:BOOL") +
+              shown("latch", "DOMINANT_RESET", "Set,Reset,Out,OutNot:BOOL") +
+              shown("choice", "SELECT", "In1:REAL In2:REAL=1 SelectorIn:BOOL Out:REAL"),
+      .routines =
+          drawn(sheet({"IRef Operand='Go'", "IRef Operand='n'", "Block Type='LES' Operand='low'",
+                       "Block Type='BAND' Operand='both'", "Block Type='TONR' Operand='t'",
+                       "IRef Operand='10'", "Block Type='RESD' Operand='latch'",
+                       "Block Type='SEL' Operand='choice'", "AddOnInstruction Name='Pick' Operand='a'",
+                       "JSR Routine='Count'", "ORef Operand='Done'"},
+                      "1>2.SourceA 0>3.In1 2.Dest>3.In2 3.Out>4.TimerEnable 5>4.PRE 4.DN>6.Set "
+                      "6.Out>7.SelectorIn 7.Out>8.At 6.Out>10")) +
+          ladder({"ADD(n,1,n)"}, "Count"),
+      .add_ons = kPick};
+  Machine machine(project.text(), {.period = 10ms});
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE", "Done"), "FALSE TRUE TRUE TRUE");
+  EXPECT_EQ(machine.get_all("t.DN a.Own[1] latch.OutNot n"), "FALSE 1 FALSE 4");
+  EXPECT_THAT(errors_of(with(project.text(), "'SEL'", "'PIDE'")),
+              HasSubstr("sheet 1, PIDE choice: the block PIDE is not supported"));
+}
+
+const std::string kLeadLag =
+    "In,Lead,Lag,Bias,OversampleDT,Out,DeltaT:REAL Gain:REAL=1 TimingMode,RTSTimeStamp,Status:DINT "
+    "RTSTime:DINT=1 Initialize,InstructFault,LeadInv,LagInv,TimingModeInv,RTSMissed,RTSTimeInv,"
+    "RTSTimeStampInv,DeltaTInv:BOOL";
+
+TEST(LogixProcess, ALagFollowsAStepAsItsTimeSays) {
+  Machine machine(Project{shown("f", "LEAD_LAG", kLeadLag), structured("LDLG(f);")}.text(),
+                  {.period = 10ms});
+  for (const auto& [tag, value] : {std::pair("f.Lag", "1"), {"f.Gain", "2"}, {"f.Bias", "5"}})
+    machine.set(tag, value);
+  EXPECT_EQ(machine.trace("f.In", "10", "f.Out"), "25.0");  // The first scan starts at the input.
+  machine.set("f.In", "60");
+  machine.scan(100);
+  EXPECT_NEAR(std::stod(machine.get("f.Out")), 125 - 100 * std::exp(-0.995), 0.01);
+  EXPECT_EQ(machine.trace("f.Initialize", "TRUE FALSE", "f.Out"), "125.0 125.0");
+  machine.set("f.Lead", "1");  // An equal lead undoes the lag.
+  machine.trace("f.In", "0", "f.Out");
+  EXPECT_NEAR(std::stod(machine.get("f.Out")), 5, 0.001);
+  EXPECT_EQ(machine.trace("f.Lag", "1 0", "f.Status"), "0 5");
+}
+
+TEST(LogixProcess, AScaleMapsItsRangeAndLimitsIfAsked) {
+  Machine machine(Project{shown("s", "SCALE",
+                                "In,InRawMin,Out:REAL InRawMax:REAL=4000 InEUMin:REAL=20 "
+                                "InEUMax:REAL=1020 Status:DINT Limiting,MaxAlarm,MinAlarm,"
+                                "InstructFault,InRawRangeInv:BOOL"),
+                          structured("SCL(s);")}
+                      .text());
+  EXPECT_EQ(machine.trace("s.In", "1000 8000", "s.Out"), "270.0 2020.0");
+  EXPECT_EQ(machine.trace("s.Limiting", "TRUE", "s.Out"), "1020.0");
+  EXPECT_EQ(machine.trace("s.InRawMin", "4000", "s.Status"), "3");
+  EXPECT_EQ(machine.get_all("s.MaxAlarm s.Out"), "TRUE 1020.0");
+}
+
+/// A scan is a minute. It ramps by 5 to 10, soaks for 2, and ramps by 2 to 6.
+Machine profile() {
+  const std::string members =
+      "PV,RampDeadband,SoakDeadband,OutProg,SoakTimeProg,OutOper,SoakTimeOper,Out,SoakTimeLeft:REAL "
+      "NumberOfSegs:DINT=2 CurrentSegProg,CurrentSegOper,CurrentSeg,Status:DINT Manual:BOOL=1 "
+      "PVFault,ManHoldAftInit,CyclicSingle,TimeRate,GuarRamp,GuarSoak,ProgProgReq,ProgOperReq,"
+      "ProgAutoReq,ProgManualReq,ProgHoldReq,OperProgReq,OperOperReq,OperAutoReq,OperManualReq,"
+      "Initialize,ProgValueReset,GuarRampOn,GuarSoakOn,ProgOper,Auto,Hold,InstructFault,PVFaulted,"
+      "NumberOfSegsInv,RampDeadbandInv,SoakDeadbandInv,CurrSegProgInv,SoakTimeProgInv,"
+      "CurrSegOperInv,SoakTimeOperInv,RampValueInv,SoakTimeInv:BOOL";
+  Machine machine(Project{shown("r", "RAMP_SOAK", members) + tags("Ramp,Goal,Soak:REAL:2"),
+                          structured("RMPS(r,Ramp,Goal,Soak);")}
+                      .text(),
+                  {.period = 60s});
+  for (const auto& [tag, value] : {std::pair("Ramp[0]", "5"), {"Goal[0]", "10"}, {"Soak[0]", "2"},
+                                   {"Ramp[1]", "2"}, {"Goal[1]", "6"}, {"r.Initialize", "TRUE"}})
+    machine.set(tag, value);
+  machine.scan();
+  return machine;
+}
+
+TEST(LogixProcess, AProfileRampsAndSoaksAndThenFallsToManual) {
+  Machine machine = profile();
+  machine.set("r.OperAutoReq", "TRUE");
+  EXPECT_EQ(machine.trace("r.PV", "0 0 0 0 0 0 0", "r.Out"), "5.0 10.0 10.0 10.0 8.0 6.0 6.0");
+  EXPECT_EQ(machine.get_all("r.Auto r.Manual r.CurrentSeg r.OutOper"), "FALSE TRUE 1 6.0");
+  EXPECT_EQ(machine.trace("r.OutOper", "3", "r.Out"), "3.0");
+}
+
+TEST(LogixProcess, AProfileWaitsForItsProcessAndHoldsOnABadInput) {
+  Machine machine = profile();
+  for (const char* tag : {"r.ProgProgReq", "r.ProgAutoReq", "r.TimeRate", "r.GuarRamp"})
+    machine.set(tag, "TRUE");
+  EXPECT_EQ(machine.trace("r.PV", "0 0 2", "r.Out"), "2.0 2.0 4.0");  // By time: 10 in 5 minutes.
+  EXPECT_EQ(machine.trace("r.PVFault", "TRUE", "r.Hold"), "TRUE");
+  EXPECT_EQ(machine.get_all("r.Out r.Status r.ProgOper"), "4.0 3 TRUE");
+}
+
+std::string part(const Project& project) {
+  const std::string text = with(project.text(), "'Controller'", "'Program'");
+  return with(text, "<Task ", "<Task Use='Reference' ");
+}
+
+TEST(LogixParts, TagsStateTheModulesThatAnExportOnlyNames) {
+  const std::string text =
+      part({tags("x:REAL Card=Rack:1:I Unused=Rack:9:I"),
+            ladder({"XIC(Card.2)XIC(Meter:I1.Ok)ADD(Meter:I1.Ch[1].Flow,1,x)OTE(Valve:O.Open)"})});
+  CompileOptions options{.dialect = {.wired_tags = {{"Rack:1:I", "SINT"},
+                                                    {"Rack:1:I.2", "%IX0.0"},
+                                                    {"Meter:I1.Ok", "BOOL"},
+                                                    {"Valve:O.Open", "%QX0.0"},
+                                                    {"Meter:I1.Ch[1].Flow", "%ID4 : real"}}}};
+  Machine machine(text, options);
+  EXPECT_THAT(machine.program().unwired_inputs(), ElementsAre("Meter:I1.Ok"));
+  for (const auto& [tag, value] :
+       {std::pair("%IX0.0", "TRUE"), {"Meter:I1.Ok", "TRUE"}, {"%ID4", "2.5"}})
+    machine.set(tag, value);
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("x %QX0.0"), "3.5 TRUE");
+  options.dialect.wired_tags.back().second = "%ID4";
+  EXPECT_THAT(errors_of(text, options), HasSubstr("state it after the address"));
+  EXPECT_THAT(errors_of(text), AllOf(HasSubstr("the module's tag Rack:1:I"),
+                                     Not(HasSubstr("the module's tag Rack:9:I"))));
+}
+
+TEST(LogixParts, CodeThatNothingCallsNeedsNoSupport) {
+  const std::string chart = "<Routine Name='Old' Type='SFC'/>";
+  const Project project{tags("n:DINT"), ladder({"ADD(n,1,n)"}) + chart +
+                                            ladder({"JSR(Old,0)"}, "Spare")};
+  Machine machine(project.text());
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_THAT(machine.program().warnings(), ElementsAre(HasSubstr("Old: nothing calls this")));
+  EXPECT_THAT(errors_of(with(project.text(), "ADD(n,1,n)", "JSR(Spare,0)")),
+              HasSubstr("in SFC are not supported"));
+  EXPECT_THAT(errors_of(project.text(), kOldRules), HasSubstr("in SFC are not supported"));
+}
+
+TEST(LogixParts, AnEditThatIsNotAssembledRunsAsInItsController) {
+  std::string text = Project{tags("n:DINT"), ladder({"OTL(n.0)", "OTL(n.1)", "OTL(n.2)", "OTL(n.3)",
+                                                     "OTL(n.4)"})}
+                         .text();
+  for (const char* type : {"Type='I'", "Type='D'", "Type='IR'", "Type='R'"})
+    text = with(text, "Type='N'", type);
+  for (const auto& [tests, bits] : {std::pair("false", "26"), {"true", "21"}}) {
+    Machine machine(with(text, "<Program ", fmt::format("<Program TestEdits='{}' ", tests)));
+    EXPECT_EQ(machine.scan(), "");
+    EXPECT_EQ(machine.get("n"), bits);
+  }
+  EXPECT_THAT(errors_of(text), HasSubstr("online edit that is not finished"));
+}
+
+TEST(LogixParts, ASafetyTaskIsLeftOutByNameAndItsTagsBecomeInputs) {
+  const std::string text =
+      Project{.tags = tags("Run:BOOL") + tags("Guarded,Inner:BOOL", "Tag", "Class='Safety'"),
+              .routines = ladder({"XIC(Guarded)OTE(Run)"}),
+              .other_programs = program("S", ladder({"DCS(Inner)OTE(Guarded)"})),
+              .other_tasks =
+                  "<Task Name='Safe' Class='Safety' Type='PERIODIC' Rate='20'><ScheduledPrograms>"
+                  "<ScheduledProgram Name='S'/></ScheduledPrograms></Task>"}
+          .text();
+  EXPECT_THAT(errors_of(text), HasSubstr("name it in the controller's `leave_out`"));
+  EXPECT_THAT(compile_text(text, {.dialect = {.left_out = {"safe"}}})->unwired_inputs(),
+              ElementsAre("Guarded"));
+  EXPECT_THAT(errors_of(text, {.dialect = {.left_out = {"T"}}}), HasSubstr("no safety task"));
+}
+
+}  // namespace
+}  // namespace vplc::st::l5x

@@ -1,0 +1,263 @@
+// TwinCAT's and CODESYS's libraries, CFC, and applications that are kept as files.
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "st/machine.hpp"
+#include "st/offline/run.hpp"
+#include "st/survey/survey.hpp"
+
+namespace vplc::st {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::ThrowsMessage;
+
+const CompileOptions kOldRules{.dialect = {.rules = Level::k0_7}};
+
+TEST(VendorLibraries, GiveTheResultsInTheirManuals) {
+  expect_values("", {{"DWORD", "SETBIT32(0, 31)", "2147483648"},
+                     {"DWORD", "Tc2_System.CLEARBIT32(16#FF, 32)", "254"},
+                     {"DWORD", "CSETBIT32(16#80000000, 15, TRUE)", "2147516416"},
+                     {"BOOL", "GETBIT32(4, 2)", "TRUE"},
+                     {"STRING", "F_ToCHR(16#31)", "'1'"},
+                     {"BYTE", "F_ToASC('12')", "49"},
+                     {"STRING", "F_LTrim(F_RTrim('  a b '))", "'a b'"},
+                     {"STRING", "SYSTEMTIME_TO_STRING(DT_TO_SYSTEMTIME(DT#2024-03-09-07:05:00))",
+                      "'2024-03-09-07:05:00.000'"},
+                     {"LREAL", "FLOOR(-2.8)", "-3.0"},
+                     {"LREAL", "Tc2_Math.CEIL(-2.8)", "-2.0"},
+                     {"LREAL", "LTRUNC(-2.8)", "-2.0"},
+                     {"LREAL", "FRAC(-2.75)", "-0.75"},
+                     {"LREAL", "LMOD(-400.5, 360)", "-40.5"},
+                     {"LREAL", "MODABS(-400.5, 360)", "319.5"},
+                     {"DINT", "MODTURNS(800.5, 360)", "2"},
+                     {"DINT", "MODTURNS(-400.5, 360)", "-2"},
+                     {"BOOL", "Util.EXTRACT(81, 4)", "TRUE"},
+                     {"DWORD", "PUTBIT(38, 4, TRUE)", "54"},
+                     {"BYTE", "PACK(TRUE, FALSE, TRUE, FALSE, FALSE, FALSE, FALSE, TRUE)", "133"}});
+}
+
+TEST(VendorLibraries, MoveAndCompareMemoryWithinTheProgramsOwn) {
+  const std::string text = program_of(
+      "a : ARRAY[0..3] OF BYTE := [1, 2, 3, 4]; b : ARRAY[0..3] OF BYTE; p : Tc2_System.PVOID; "
+      "n, none, size : UDINT; same, less : DINT; bits : UNPACK;",
+      "p := ADR(b); n := MEMCPY(p, ADR(a), SIZEOF(a)); same := MEMCMP(ADR(a), p, 4);"
+      "MEMMOVE(ADR(b[1]), p, 2); MEMSET(ADR(b[3]), 9, 1); less := MEMCMP(p, ADR(a), 4);"
+      "none := MEMCPY(NULL, p, 4); MEMSET(p, 0, size); bits(B := b[3]);");
+  Machine machine(text);
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("n same less none b[1] b[2] b[3] bits.B3"), "4 0 -1 0 1 2 9 TRUE");
+  machine.set("size", "100000000");
+  EXPECT_THAT(machine.scan(), HasSubstr("reference"));
+  EXPECT_THAT(errors_of(text, kOldRules), HasSubstr("not supported"));
+}
+
+TEST(VendorLibraries, GiveWayToAProjectsOwnNamesUnlessQualified) {
+  const std::string own = "FUNCTION FLOOR : INT VAR_INPUT x : INT; END_VAR FLOOR := 7; END_FUNCTION ";
+  Machine machine(own + program_of("n, Pack : INT;", "n := FLOOR(1);"));
+  machine.scan();
+  EXPECT_EQ(machine.get("n"), "7");
+  EXPECT_THAT(errors_of(own + program_of("n : INT;", "n := Tc2_Math.FLOOR(1);")),
+              HasSubstr("rename the project's FLOOR"));
+}
+
+/// Each scan takes a command by its number, or with 99 says that the state's work is done.
+Machine packaging(const std::string& mode, const std::string& more = "") {
+  return Machine(
+      "{tool 'twincat'} " +
+      program_of(fmt::format("Mode : DINT := {}; Order, State : INT; m : Tc3_PackML_V2.PML_StateMachine;"
+                             "Subs : ARRAY[1..2] OF ST_PMLSubUnitInfo; c : PML_UnitModeConfig;",
+                             mode),
+                 more + "IF Order = 99 THEN m.M_StateComplete(); ELSE m.eCommand := Order; END_IF;"
+                        "m(eMode := Mode); State := m.eState;"));
+}
+
+TEST(PackMl, ProductionHasAllSeventeenStates) {
+  Machine machine = packaging("ePMLProtUnitMode_Production");
+  EXPECT_EQ(machine.trace("Order", "0 8 99 9 99 1 99 2 99 4 99 5 99 6 99 7 99 99 99 1 3 99", "State"),
+            "0 8 9 1 2 15 4 3 6 10 11 12 6 13 5 14 6 16 17 15 7 2");
+  EXPECT_EQ(machine.get("m.sState"), "'Stopped'");
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("PML_StateMachine"));
+}
+
+TEST(PackMl, OtherModesLackSomeStates) {
+  const std::string to_execute = "8 99 9 99 1 99 2 99 ";
+  const auto after = [&](Machine machine, const std::string& orders) {
+    machine.trace("Order", to_execute, "State");
+    return machine.trace("Order", orders, "State");
+  };
+  EXPECT_EQ(after(packaging("2"), "6 99 4 99"), "6 6 10 11");
+  EXPECT_EQ(after(packaging("3"), "6 99 4 3"), "6 6 6 7");
+  Machine own = packaging("4", "c(eMode := 4, bDisableIdle := TRUE, bDisableStopping := TRUE);");
+  EXPECT_EQ(own.trace("Order", "3 1 2 99", "State"), "2 2 3 6");
+}
+
+TEST(PackMl, AStartThatCameTooEarlyIsNotKeptAndNoModeRunsNothing) {
+  Machine machine = packaging("1");
+  EXPECT_EQ(machine.trace("Order", "3 99 1 2 99 2 0 2", "State"), "7 2 15 15 4 4 4 3");
+  machine.set("Mode", "0");
+  EXPECT_EQ(machine.trace("Order", "99 8", "State"), "3 8");
+  EXPECT_EQ(machine.get("m.bError"), "TRUE");
+}
+
+TEST(PackMl, AUnitWaitsForItsActiveSubunits) {
+  Machine machine = packaging("1",
+                              "m.stSubUnitInfoRef.pArray := ADR(Subs); Subs[2].bActive := TRUE;"
+                              "m.stSubUnitInfoRef.nArraySize := SIZEOF(Subs);"
+                              "m.stSubUnitInfoRef.nNoOfSubUnits := 2;");
+  EXPECT_EQ(machine.trace("Order", "8 99", "State"), "8 8");
+  machine.set("Subs[2].eState", "ePMLState_Aborted");
+  EXPECT_EQ(machine.trace("Order", "99", "State"), "9");
+}
+
+TEST(PackMl, AModeChangesOnlyInTheStatesThatBothAllow) {
+  Machine machine("{tool 'twincat'} " +
+                  program_of("Wanted : DINT; State : INT; m : PML_UnitModeManager;",
+                             "m(bExecute := Wanted > 0, eModeCommand := Wanted, ePMLState := State);"));
+  machine.set("State", "11");  // Held.
+  EXPECT_EQ(machine.trace("Wanted", "1 0 2 0 3", "m.eModeStatus"), "1 1 2 2 2");
+  EXPECT_EQ(machine.get_all("m.bError m.sModeStatus"), "TRUE 'Maintenance'");
+  machine.set("State", "2");
+  EXPECT_EQ(machine.trace("Wanted", "3 0 3 0 9", "m.eModeStatus"), "2 2 3 3 3");
+}
+
+/// Builds a CFC, whose pins are numbered by the test.
+struct Chart {
+  static std::string pin(int id) { return fmt::format("<v n='Id'>{}L</v>", id); }
+  static std::string text(std::string_view words) {
+    return fmt::format("<v n='Text'>\"{}\"</v>", words);
+  }
+  static std::string list(std::string_view name, const std::string& items) {
+    return fmt::format("<o n='{}'><l2 n='InnerList'>{}</l2></o>", name, items);
+  }
+
+  Chart& end(std::string_view kind, std::string_view words, int id, std::string_view more = "") {
+    items += fmt::format("<o t='CFC{}Element'><o n='{}'>{}{}</o><o n='Text'>{}</o></o>", kind,
+                         kind == "Input" ? "Output" : "Input", pin(id), more, text(words));
+    return *this;
+  }
+  /// `names` are those of its pins, which are numbered from `first`, its type and its instance.
+  Chart& box(int first, int inputs, const std::vector<std::string>& names,
+             std::string_view more = "") {
+    std::array<std::string, 3> lists;
+    for (int at = 0; at < std::ssize(names); ++at) {
+      if (at + 2 < std::ssize(names)) lists.at(at < inputs ? 0 : 1) += "<o>" + pin(first + at) + "</o>";
+      lists[2] += "<o>" + text(names[at]) + "</o>";
+    }
+    items += fmt::format("<o t='CFCBoxElement'>{}{}{}{}</o>", list("Inputs", lists[0]),
+                         list("Outputs", lists[1]), list("Texts", lists[2]), more);
+    return *this;
+  }
+  [[nodiscard]] std::string wired(const std::vector<std::pair<int, int>>& wires) const {
+    std::string all = items;
+    for (const auto& [from, to] : wires) {
+      all += fmt::format(
+          "<o t='CFCConnection'><v n='SourcePinId'>{}L</v><v n='DestPinId'>{}L</v></o>", from, to);
+    }
+    return fmt::format(
+        "<TcPlcObject><POU Name='Main'><Declaration>PROGRAM Main VAR x, y, z : INT; Go, Old, Now : "
+        "BOOL; r : R_TRIG; END_VAR</Declaration><Implementation><CFC><XmlArchive><Data><o>{}</o>"
+        "</Data></XmlArchive></CFC></Implementation></POU></TcPlcObject>",
+        list("Items", all));
+  }
+
+  std::string items;
+};
+
+TEST(Cfc, EachBoxAndOutputTakesItsTurn) {
+  const auto text = [](std::string_view more) {
+    return Chart()
+        .end("Input", "x", 1)
+        .end("Input", "5", 2)
+        .box(10, 2, {"", "", "", "ADD", ""}, more)
+        .end("Output", "x", 20)
+        .end("Output", "y", 21)
+        .end("Output", "z", 22)
+        .wired({{1, 10}, {2, 11}, {2, 20}, {12, 21}, {1, 22}});
+  };
+  Machine machine(text(""));
+  machine.set("x", "1");
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("x y z"), "5 6 5");
+  EXPECT_THAT(errors_of(text(""), kOldRules), HasSubstr("CFC and other"));
+  EXPECT_THAT(errors_of(text("<v n='EnEno'>true</v>")), HasSubstr("a box with EN is not supported"));
+  const std::string newer = text("<v n='IsFeedbackStart'>false</v>");
+  EXPECT_THAT(errors_of(newer), HasSubstr("does not say in which order"));
+  EXPECT_EQ(errors_of(newer, {.dialect = {.order = Order::by_file}}), "");
+}
+
+TEST(Cfc, AWireFromALaterBlockHasItsLastValue) {
+  Machine machine(Chart()
+                      .end("Input", "Go", 1)
+                      .end("Output", "Old", 20)
+                      .box(10, 1, {"CLK", "Q", "R_TRIG", "r"})
+                      .end("Output", "Now", 21, "<v n='SetReset'>Set</v>")
+                      .wired({{1, 10}, {11, 20}, {11, 21}}));
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE", "Old"), "FALSE TRUE FALSE");
+  EXPECT_EQ(machine.get("Now"), "TRUE");
+}
+
+const std::string kUnused = R"({tool 'codesys'}
+TYPE Spare : STRUCT a : Missing; END_STRUCT END_TYPE
+TYPE Colour : (Red, Green); END_TYPE
+FUNCTION_BLOCK Old VAR s : Spare; END_VAR END_FUNCTION_BLOCK
+PROGRAM Main VAR n : INT; END_VAR
+  Count();
+  ACTION Count : n := n + Green; END_ACTION
+  ACTION Reset : Gone(); END_ACTION
+END_PROGRAM
+)";
+const std::string kTask = "CONFIGURATION C TASK T(INTERVAL := T#10ms); PROGRAM Main WITH T : Main; "
+                          "END_CONFIGURATION";
+
+TEST(UnusedCode, IsLeftOutOfAProjectThatItsOwnToolWouldBuild) {
+  Machine machine(kUnused + kTask);
+  EXPECT_EQ(machine.scan(2), "");
+  EXPECT_EQ(machine.get("n"), "2");
+  EXPECT_THAT(machine.program().warnings(),
+              ElementsAre(HasSubstr("nothing uses Spare"), HasSubstr("nothing uses Old"),
+                          HasSubstr("nothing uses Reset")));
+  EXPECT_THAT(errors_of(kUnused + kTask, kOldRules), HasSubstr("Missing"));
+  EXPECT_THAT(errors_of(kUnused), HasSubstr("Missing"));
+  EXPECT_THAT(errors_of(kUnused.substr(kUnused.find('\n')) + kTask), HasSubstr("Missing"));
+  EXPECT_THAT(errors_of(kUnused + "ACTION More : Reset(); END_ACTION VAR_GLOBAL o : Old; END_VAR " +
+                        kTask),
+              HasSubstr("Missing"));
+}
+
+TEST(CodesysFiles, AnApplicationHasListsTypesAndTasks) {
+  const TemporaryFolder folder;
+  const std::filesystem::path root = folder.path() / "Application.iecapp^";
+  create_directories(root);
+  const auto tasks = [&](std::string_view type) {
+    write_file(root / "TaskConfiguration.json",
+               fmt::format(R"({{"taskGroups": [{{"tasks": {{"Slow": {{"calls": ["Fill"],
+                 "priority": 1, "type": "{}", "interval": 20000}}}}}}]}})",
+                           type));
+  };
+  tasks("Cyclic");
+  write_file(root / "Line.gvl",
+             "{attribute 'qualified_only'}\nNAMESPACE Line\nVAR_GLOBAL t : Tank; END_VAR\n"
+             "END_NAMESPACE\n");
+  write_file(root / "Tank.struct", "TYPE Tank : STRUCT Level : INT; k : Kind; END_STRUCT END_TYPE");
+  write_file(root / "Kind.enum", "TYPE Kind : (Milk, Juice) INT; END_TYPE");
+  write_file(root / "Fill.prg.st", "PROGRAM Fill Line.t.Level := Line.t.Level + 1; END_PROGRAM");
+  write_file(root / "Idle.prg.st", "PROGRAM Idle Line.t.Level := 0; END_PROGRAM");
+  const CompileOptions options{.period = std::chrono::milliseconds(10)};
+  std::ostringstream out;
+  run_offline(*compile({root}, options),
+              {.period = options.period, .scans = 4, .watched = {"Line.t.Level"}}, out);
+  EXPECT_THAT(out.str(), testing::EndsWith("1,1\n2,1\n3,2\n4,2\n"));
+  EXPECT_THAT(survey({root}, options).blockers, IsEmpty());
+  tasks("Freewheeling");
+  EXPECT_THAT([&] { compile({root}, options); },
+              ThrowsMessage<InputError>(HasSubstr("'Freewheeling' is not supported")));
+}
+
+}  // namespace
+}  // namespace vplc::st
