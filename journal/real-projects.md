@@ -1,0 +1,61 @@
+# Real machines' projects
+
+## The problem
+
+Of 28 public projects, 8 ran with settings outside their files, and none was a real machine. They are numbered as in the table below. None of their code is in this repository.
+
+## The blockers, by projects gained for the work
+
+The order came from `vplc survey` on each project, and from reading the places that it named. The sizes are the lines that each took.
+
+| Blocker | Gains | Size | Built |
+|---|---|---|---|
+| CODESYS's `.gvl`, `.struct`, `.enum` and task files | 9 | 80 | Yes |
+| Errors in code that nothing calls | 7, and half of 17 | 200 | Yes |
+| Modules' tags in a partial export | 15, and half of 17 | 130 | Yes |
+| Online edits that are not assembled | The rest of 17 | 20 | Yes |
+| Fault routines, the fault log, `MSG`, FBD, `LDLG` and `RMPS` | 14, and a part of 13 | 1,100 | Yes |
+| PackML V2 and CFC | 3 | 500 | Yes |
+| PackML V3, `VAR_GENERIC`, the event logger and task information | 2 | About 700 | No. The logger has nowhere to write, so it would be a stand-in that does nothing |
+| Methods in files of their own, and SoftMotion's drive parameters, shared memory or robotics | 11 and 12 | 100, and thousands | No |
+| TwinCAT 2's `.EXP`, with UDP sockets and a task of 100 µs | 8 | Over 1,000 | No |
+| Libraries that come only compiled | 1 | Unknown | No. Stand-ins would be most of the machine |
+| The NC interpreter, torque control, ADS | 4 and 5 | Thousands | No |
+| Cam switches, registration, axis attributes, and messages to sockets and the memory card | The rest of 13 | Thousands | No |
+| C code, Siemens, B&R | 19 to 24 | | Not in scope |
+
+RESULTS
+
+## Fault routines
+
+The process unit's handler clears every fault, so a scan that stops at the first bad subscript would stop a line that Logix keeps running.
+
+| Option | Verdict |
+|---|---|
+| Accept the handler and never run it | Not built. It would be a silent change of meaning |
+| Run the handler after the scan has stopped, and start the next scan | Not built. The rest of that scan, with its interlocks, would be lost in every scan |
+| Resume in the C runtime | Not built. A fault leaves every function at once, and the C of 0.7 may not change |
+| **Test the subscripts before the instruction** | Built. The prescan had such guards already. Only a project with fault routines pays for them |
+
+A fault routine may call what the tasks call, and recursion is refused. So such routines are lowered a third time, with no recovery. 1756-PM014 says that the instruction is skipped and the next one runs. It does not say what the rung's state is after a skipped test, and false is the choice that energizes nothing.
+An add-on instruction learns its caller from two inputs and not from a global, since a task may now be interrupted.
+
+## Messages
+
+A real exchange over CIP would make a scan depend on a reply that standbys do not see. Links and devices are replicated already, so `MSG` copies between its tag and a hidden one that they fill. The end of a message is worked out before the scan and not in the rung, since the process unit pulses its rung for one scan and then reads `DN`.
+
+## LDLG, from saved states
+
+The manual gives only the transfer function. But the L5K form of a saved `LEAD_LAG` shows its hidden coefficients. They are `DeltaT / (2 Lag + DeltaT)` and `(DeltaT - 2 Lag) / (2 Lag + DeltaT)`, which is the bilinear rule. LDLGCOUNT
+None has a lead, so that half follows from the rule alone. A `Lag` of 0 has `Status` 5 and a working lag of `DeltaT / 2`, as the manual says.
+
+## What no source confirmed
+
+Only pages 117 and 124 of the `RMPS` chapter and the page on program and operator control could be opened. The rest of its modes, `SCL`, the flow of `MSG`, the types of edited rungs and the functions of `Tc2_System`, `Tc2_Utilities` and `Tc2_Math` were written from memory of their manuals. Thirteen saved `RAMP_SOAK` tags agree in what they can show: the operator's inputs follow `Out`, and `ProgValueReset` clears the requests.
+For CFC, two other public readers take the order of the list too, and in project 3 that order is not the order in which the boxes were made.
+
+## Wrong guesses
+
+- That project 7 needed charts inside actions. vplc had those. Its chart names two actions that were renamed, and nothing calls that chart, so TwinCAT never compiled it.
+- That project 17 needed SFC and FBD. Its chart has one step, its diagram is empty, and nothing calls either.
+- That the manual in project 3 describes the library that it uses. The project has the member names of an earlier version, so both spellings are there.
