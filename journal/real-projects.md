@@ -46,7 +46,7 @@ A real exchange over CIP would make a scan depend on a reply that standbys do no
 
 ## LDLG, from saved states
 
-The manual gives only the transfer function. But the L5K form of a saved `LEAD_LAG` shows its hidden coefficients. They are `DeltaT / (2 Lag + DeltaT)` and `(DeltaT - 2 Lag) / (2 Lag + DeltaT)`, which is the bilinear rule. LDLGCOUNT
+The manual gives only the transfer function. But the L5K form of a saved `LEAD_LAG` shows its hidden coefficients. They are `DeltaT / (2 Lag + DeltaT)` and `(DeltaT - 2 Lag) / (2 Lag + DeltaT)`, which is the bilinear rule. All 205 such tags in the two real controllers agree with that to five digits.
 None has a lead, so that half follows from the rule alone. A `Lag` of 0 has `Status` 5 and a working lag of `DeltaT / 2`, as the manual says.
 
 ## What no source confirmed

@@ -70,7 +70,8 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
   }
   const bool is_new = options.dialect.rules >= Level::k0_8;
   Dialect dialect = options.dialect;
-  if (dialect.tool == Tool::unknown && std::ranges::any_of(sources, is_codesys_tasks, &Source::name))
+  if (dialect.tool == Tool::unknown &&
+      std::ranges::any_of(sources, is_codesys_tasks, &Source::name))
     dialect.tool = Tool::codesys;
   StandIns stand_ins(sources, options.dialect.rules, diagnostics);
   Translation result{std::make_unique<Module>()};
@@ -94,9 +95,8 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
                                               excerpts[file].emplace_back().passages);
       continue;
     }
-    excerpts[file] =
-        excerpts_of(sources[file], file, excluded,
-                    file + 1 < sources.size() ? dialect : Dialect(), diagnostics);
+    excerpts[file] = excerpts_of(sources[file], file, excluded,
+                                 file + 1 < sources.size() ? dialect : Dialect(), diagnostics);
     for (Excerpt& excerpt : excerpts[file]) {
       std::vector<Token> tokens = tokenize(excerpt, diagnostics);
       if (is_new && is_global_list(sources[file].name)) drop_own_namespace(tokens, excerpt.list);

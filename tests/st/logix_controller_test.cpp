@@ -1,5 +1,5 @@
-// What a whole Logix controller has besides its rungs. The expected values follow Rockwell's manuals
-// 1756-PM014 (faults), PM009 (FBD), RM003 (MSG and GSV) and RM006 (process blocks).
+// What a whole Logix controller has besides its rungs. The expected values follow Rockwell's
+// manuals 1756-PM014 (faults), PM009 (FBD), RM003 (MSG and GSV) and RM006 (process blocks).
 #include <cmath>
 
 #include "st/logix_export.hpp"
@@ -93,11 +93,11 @@ TEST(LogixFaults, AnAssignmentInTextRecoversToo) {
   EXPECT_EQ(machine.get("y"), "3");
 }
 
-const std::string kPick =
-    "<AddOnInstructionDefinition Name='Pick'><Parameters>" +
-    tags("At:DINT", "Parameter", "Usage='Input' Required='true'") + "</Parameters><LocalTags>" +
-    tags("Own:DINT:2", "LocalTag") + "</LocalTags><Routines>" +
-    ladder({"MOV(1,Own[At])"}, "Logic") + "</Routines></AddOnInstructionDefinition>";
+const std::string kPick = "<AddOnInstructionDefinition Name='Pick'><Parameters>" +
+                          tags("At:DINT", "Parameter", "Usage='Input' Required='true'") +
+                          "</Parameters><LocalTags>" + tags("Own:DINT:2", "LocalTag") +
+                          "</LocalTags><Routines>" + ladder({"MOV(1,Own[At])"}, "Logic") +
+                          "</Routines></AddOnInstructionDefinition>";
 
 TEST(LogixFaults, TheProgramsOwnRoutineComesFirstAlsoFromAnAddOn) {
   const std::string own = ladder({"ADD(x,1,x)", "XIC(Go)" + kClear}, "Own");
@@ -185,8 +185,8 @@ TEST(LogixMessages, OneWithNoPeerWaitsAndThenFails) {
 }
 
 TEST(LogixMessages, AnAttributeComesFromAnAddress) {
-  const CompileOptions wired{.dialect = {.wired_tags = {{"m:Message.Connected", "%IX0.0"},
-                                                        {"m:Message.Reply", "%ID4"}}}};
+  const CompileOptions wired{
+      .dialect = {.wired_tags = {{"m:Message.Connected", "%IX0.0"}, {"m:Message.Reply", "%ID4"}}}};
   Machine machine(
       messaging("MessageType='CIP Generic' ServiceCode='16#000e' DestinationTag='Level'"), wired);
   EXPECT_THAT(machine.program().unwired_inputs(), IsEmpty());
@@ -201,9 +201,9 @@ TEST(LogixMessages, WhatNoLinkCanCarryIsRefused) {
               HasSubstr("CIP service 16#4B is not supported"));
   EXPECT_THAT(errors_of(messaging(fmt::format("{} RequestedLength='4'", read))),
               HasSubstr("it is longer than Data"));
-  EXPECT_THAT(errors_of(messaging(fmt::format("{} RequestedLength='1'", read),
-                                  "MOV(2,m.Instance)MSG(m)")),
-              HasSubstr("the member Instance of a MESSAGE is not supported"));
+  EXPECT_THAT(
+      errors_of(messaging(fmt::format("{} RequestedLength='1'", read), "MOV(2,m.Instance)MSG(m)")),
+      HasSubstr("the member Instance of a MESSAGE is not supported"));
 }
 
 /// A tag with the members that its saved value shows, from words such as `In,Out:REAL Gain:REAL=1`.
@@ -212,8 +212,9 @@ std::string shown(std::string_view name, std::string_view type, const std::strin
   std::istringstream stream("EnableIn,EnableOut:BOOL " + words);
   for (std::string word; stream >> word;) {
     const std::size_t sign = word.find('=');
-    members += tags(word.substr(0, sign), "DataValueMember",
-                    fmt::format("Value='{}'", sign == std::string::npos ? "0" : word.substr(sign + 1)));
+    members +=
+        tags(word.substr(0, sign), "DataValueMember",
+             fmt::format("Value='{}'", sign == std::string::npos ? "0" : word.substr(sign + 1)));
   }
   return fmt::format(
       "<Tag Name='{0}' DataType='{1}'><Data Format='Decorated'><Structure DataType='{1}'>{2}"
@@ -283,13 +284,14 @@ TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {
               shown("latch", "DOMINANT_RESET", "Set,Reset,Out,OutNot:BOOL") +
               shown("choice", "SELECT", "In1:REAL In2:REAL=1 SelectorIn:BOOL Out:REAL"),
       .routines =
-          drawn(sheet({"IRef Operand='Go'", "IRef Operand='n'", "Block Type='LES' Operand='low'",
-                       "Block Type='BAND' Operand='both'", "Block Type='TONR' Operand='t'",
-                       "IRef Operand='10'", "Block Type='RESD' Operand='latch'",
-                       "Block Type='SEL' Operand='choice'", "AddOnInstruction Name='Pick' Operand='a'",
-                       "JSR Routine='Count'", "ORef Operand='Done'"},
-                      "1>2.SourceA 0>3.In1 2.Dest>3.In2 3.Out>4.TimerEnable 5>4.PRE 4.DN>6.Set "
-                      "6.Out>7.SelectorIn 7.Out>8.At 6.Out>10")) +
+          drawn(sheet(
+              {"IRef Operand='Go'", "IRef Operand='n'", "Block Type='LES' Operand='low'",
+               "Block Type='BAND' Operand='both'", "Block Type='TONR' Operand='t'",
+               "IRef Operand='10'", "Block Type='RESD' Operand='latch'",
+               "Block Type='SEL' Operand='choice'", "AddOnInstruction Name='Pick' Operand='a'",
+               "JSR Routine='Count'", "ORef Operand='Done'"},
+              "1>2.SourceA 0>3.In1 2.Dest>3.In2 3.Out>4.TimerEnable 5>4.PRE 4.DN>6.Set "
+              "6.Out>7.SelectorIn 7.Out>8.At 6.Out>10")) +
           ladder({"ADD(n,1,n)"}, "Count"),
       .add_ons = kPick};
   Machine machine(project.text(), {.period = 10ms});
@@ -336,7 +338,8 @@ TEST(LogixProcess, AScaleMapsItsRangeAndLimitsIfAsked) {
 /// A scan is a minute. It ramps by 5 to 10, soaks for 2, and ramps by 2 to 6.
 Machine profile() {
   const std::string members =
-      "PV,RampDeadband,SoakDeadband,OutProg,SoakTimeProg,OutOper,SoakTimeOper,Out,SoakTimeLeft:REAL "
+      "PV,RampDeadband,SoakDeadband,OutProg,SoakTimeProg,OutOper,SoakTimeOper,Out,SoakTimeLeft:"
+      "REAL "
       "NumberOfSegs:DINT=2 CurrentSegProg,CurrentSegOper,CurrentSeg,Status:DINT Manual:BOOL=1 "
       "PVFault,ManHoldAftInit,CyclicSingle,TimeRate,GuarRamp,GuarSoak,ProgProgReq,ProgOperReq,"
       "ProgAutoReq,ProgManualReq,ProgHoldReq,OperProgReq,OperOperReq,OperAutoReq,OperManualReq,"
@@ -347,8 +350,12 @@ Machine profile() {
                           structured("RMPS(r,Ramp,Goal,Soak);")}
                       .text(),
                   {.period = 60s});
-  for (const auto& [tag, value] : {std::pair("Ramp[0]", "5"), {"Goal[0]", "10"}, {"Soak[0]", "2"},
-                                   {"Ramp[1]", "2"}, {"Goal[1]", "6"}, {"r.Initialize", "TRUE"}})
+  for (const auto& [tag, value] : {std::pair("Ramp[0]", "5"),
+                                   {"Goal[0]", "10"},
+                                   {"Soak[0]", "2"},
+                                   {"Ramp[1]", "2"},
+                                   {"Goal[1]", "6"},
+                                   {"r.Initialize", "TRUE"}})
     machine.set(tag, value);
   machine.scan();
   return machine;
@@ -400,8 +407,8 @@ TEST(LogixParts, TagsStateTheModulesThatAnExportOnlyNames) {
 
 TEST(LogixParts, CodeThatNothingCallsNeedsNoSupport) {
   const std::string chart = "<Routine Name='Old' Type='SFC'/>";
-  const Project project{tags("n:DINT"), ladder({"ADD(n,1,n)"}) + chart +
-                                            ladder({"JSR(Old,0)"}, "Spare")};
+  const Project project{tags("n:DINT"),
+                        ladder({"ADD(n,1,n)"}) + chart + ladder({"JSR(Old,0)"}, "Spare")};
   Machine machine(project.text());
   EXPECT_EQ(machine.scan(), "");
   EXPECT_THAT(machine.program().warnings(), ElementsAre(HasSubstr("Old: nothing calls this")));
@@ -411,9 +418,9 @@ TEST(LogixParts, CodeThatNothingCallsNeedsNoSupport) {
 }
 
 TEST(LogixParts, AnEditThatIsNotAssembledRunsAsInItsController) {
-  std::string text = Project{tags("n:DINT"), ladder({"OTL(n.0)", "OTL(n.1)", "OTL(n.2)", "OTL(n.3)",
-                                                     "OTL(n.4)"})}
-                         .text();
+  std::string text =
+      Project{tags("n:DINT"), ladder({"OTL(n.0)", "OTL(n.1)", "OTL(n.2)", "OTL(n.3)", "OTL(n.4)"})}
+          .text();
   for (const char* type : {"Type='I'", "Type='D'", "Type='IR'", "Type='R'"})
     text = with(text, "Type='N'", type);
   for (const auto& [tests, bits] : {std::pair("false", "26"), {"true", "21"}}) {

@@ -58,7 +58,8 @@ TEST(VendorLibraries, MoveAndCompareMemoryWithinTheProgramsOwn) {
 }
 
 TEST(VendorLibraries, GiveWayToAProjectsOwnNamesUnlessQualified) {
-  const std::string own = "FUNCTION FLOOR : INT VAR_INPUT x : INT; END_VAR FLOOR := 7; END_FUNCTION ";
+  const std::string own =
+      "FUNCTION FLOOR : INT VAR_INPUT x : INT; END_VAR FLOOR := 7; END_FUNCTION ";
   Machine machine(own + program_of("n, Pack : INT;", "n := FLOOR(1);"));
   machine.scan();
   EXPECT_EQ(machine.get("n"), "7");
@@ -70,17 +71,19 @@ TEST(VendorLibraries, GiveWayToAProjectsOwnNamesUnlessQualified) {
 Machine packaging(const std::string& mode, const std::string& more = "") {
   return Machine(
       "{tool 'twincat'} " +
-      program_of(fmt::format("Mode : DINT := {}; Order, State : INT; m : Tc3_PackML_V2.PML_StateMachine;"
-                             "Subs : ARRAY[1..2] OF ST_PMLSubUnitInfo; c : PML_UnitModeConfig;",
-                             mode),
-                 more + "IF Order = 99 THEN m.M_StateComplete(); ELSE m.eCommand := Order; END_IF;"
-                        "m(eMode := Mode); State := m.eState;"));
+      program_of(
+          fmt::format("Mode : DINT := {}; Order, State : INT; m : Tc3_PackML_V2.PML_StateMachine;"
+                      "Subs : ARRAY[1..2] OF ST_PMLSubUnitInfo; c : PML_UnitModeConfig;",
+                      mode),
+          more + "IF Order = 99 THEN m.M_StateComplete(); ELSE m.eCommand := Order; END_IF;"
+                 "m(eMode := Mode); State := m.eState;"));
 }
 
 TEST(PackMl, ProductionHasAllSeventeenStates) {
   Machine machine = packaging("ePMLProtUnitMode_Production");
-  EXPECT_EQ(machine.trace("Order", "0 8 99 9 99 1 99 2 99 4 99 5 99 6 99 7 99 99 99 1 3 99", "State"),
-            "0 8 9 1 2 15 4 3 6 10 11 12 6 13 5 14 6 16 17 15 7 2");
+  EXPECT_EQ(
+      machine.trace("Order", "0 8 99 9 99 1 99 2 99 4 99 5 99 6 99 7 99 99 99 1 3 99", "State"),
+      "0 8 9 1 2 15 4 3 6 10 11 12 6 13 5 14 6 16 17 15 7 2");
   EXPECT_EQ(machine.get("m.sState"), "'Stopped'");
   EXPECT_THAT(machine.unconfirmed(), HasSubstr("PML_StateMachine"));
 }
@@ -116,9 +119,10 @@ TEST(PackMl, AUnitWaitsForItsActiveSubunits) {
 }
 
 TEST(PackMl, AModeChangesOnlyInTheStatesThatBothAllow) {
-  Machine machine("{tool 'twincat'} " +
-                  program_of("Wanted : DINT; State : INT; m : PML_UnitModeManager;",
-                             "m(bExecute := Wanted > 0, eModeCommand := Wanted, ePMLState := State);"));
+  Machine machine(
+      "{tool 'twincat'} " +
+      program_of("Wanted : DINT; State : INT; m : PML_UnitModeManager;",
+                 "m(bExecute := Wanted > 0, eModeCommand := Wanted, ePMLState := State);"));
   machine.set("State", "11");  // Held.
   EXPECT_EQ(machine.trace("Wanted", "1 0 2 0 3", "m.eModeStatus"), "1 1 2 2 2");
   EXPECT_EQ(machine.get_all("m.bError m.sModeStatus"), "TRUE 'Maintenance'");
@@ -146,7 +150,8 @@ struct Chart {
              std::string_view more = "") {
     std::array<std::string, 3> lists;
     for (int at = 0; at < std::ssize(names); ++at) {
-      if (at + 2 < std::ssize(names)) lists.at(at < inputs ? 0 : 1) += "<o>" + pin(first + at) + "</o>";
+      if (at + 2 < std::ssize(names))
+        lists.at(at < inputs ? 0 : 1) += "<o>" + pin(first + at) + "</o>";
       lists[2] += "<o>" + text(names[at]) + "</o>";
     }
     items += fmt::format("<o t='CFCBoxElement'>{}{}{}{}</o>", list("Inputs", lists[0]),
@@ -185,7 +190,8 @@ TEST(Cfc, EachBoxAndOutputTakesItsTurn) {
   EXPECT_EQ(machine.scan(), "");
   EXPECT_EQ(machine.get_all("x y z"), "5 6 5");
   EXPECT_THAT(errors_of(text(""), kOldRules), HasSubstr("CFC and other"));
-  EXPECT_THAT(errors_of(text("<v n='EnEno'>true</v>")), HasSubstr("a box with EN is not supported"));
+  EXPECT_THAT(errors_of(text("<v n='EnEno'>true</v>")),
+              HasSubstr("a box with EN is not supported"));
   const std::string newer = text("<v n='IsFeedbackStart'>false</v>");
   EXPECT_THAT(errors_of(newer), HasSubstr("does not say in which order"));
   EXPECT_EQ(errors_of(newer, {.dialect = {.order = Order::by_file}}), "");
@@ -212,8 +218,9 @@ PROGRAM Main VAR n : INT; END_VAR
   ACTION Reset : Gone(); END_ACTION
 END_PROGRAM
 )";
-const std::string kTask = "CONFIGURATION C TASK T(INTERVAL := T#10ms); PROGRAM Main WITH T : Main; "
-                          "END_CONFIGURATION";
+const std::string kTask =
+    "CONFIGURATION C TASK T(INTERVAL := T#10ms); PROGRAM Main WITH T : Main; "
+    "END_CONFIGURATION";
 
 TEST(UnusedCode, IsLeftOutOfAProjectThatItsOwnToolWouldBuild) {
   Machine machine(kUnused + kTask);
@@ -225,9 +232,9 @@ TEST(UnusedCode, IsLeftOutOfAProjectThatItsOwnToolWouldBuild) {
   EXPECT_THAT(errors_of(kUnused + kTask, kOldRules), HasSubstr("Missing"));
   EXPECT_THAT(errors_of(kUnused), HasSubstr("Missing"));
   EXPECT_THAT(errors_of(kUnused.substr(kUnused.find('\n')) + kTask), HasSubstr("Missing"));
-  EXPECT_THAT(errors_of(kUnused + "ACTION More : Reset(); END_ACTION VAR_GLOBAL o : Old; END_VAR " +
-                        kTask),
-              HasSubstr("Missing"));
+  EXPECT_THAT(
+      errors_of(kUnused + "ACTION More : Reset(); END_ACTION VAR_GLOBAL o : Old; END_VAR " + kTask),
+      HasSubstr("Missing"));
 }
 
 TEST(CodesysFiles, AnApplicationHasListsTypesAndTasks) {

@@ -221,7 +221,7 @@ class Reader {
                                      "strings",
                                      "tags",
                                      "unwired",
-"leave_out",
+                                     "leave_out",
                                      "initial",
                                      "standbys",
                                      "on_standby_loss",

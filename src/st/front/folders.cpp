@@ -59,7 +59,8 @@ bool is_application_file(const fs::path& file) {
 
 bool is_program_file(const fs::path& file) {
   const std::string ending = upper(file.extension().string());
-  return is_global_list(file) || ending == ".DUT" || is_application_file(file) || (ending == ".ST" && !is_backup(file)) || is_twincat_file(file) ||
+  return is_global_list(file) || ending == ".DUT" || is_application_file(file) ||
+         (ending == ".ST" && !is_backup(file)) || is_twincat_file(file) ||
          is_twincat_project(file) || ending == ".L5X" || is_openplc_unit(file) ||
          (ending == ".DT" && is_in_openplc_part(file, "datatypes", 1)) ||
          (is_openplc_project(file) && is_openplc_folder(file.parent_path())) ||

@@ -16,8 +16,8 @@ class StandIns {
   /// Reports each that is marked as unfinished.
   StandIns(const std::vector<Source>& sources, Level rules, Diagnostics& diagnostics);
 
-  /// Drops the `Library.` before each name that a stand-in for that library declares, or that vplc has
-  /// of it.
+  /// Drops the `Library.` before each name that a stand-in for that library declares, or that vplc
+  /// has of it.
   void unqualify(std::vector<Token>& tokens);
   /// Reports each unit of a stand-in that has no code, and each variable with a library's name.
   void check(const syntax::Tree& user) const;

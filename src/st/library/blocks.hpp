@@ -20,8 +20,8 @@ struct CounterKinds {
   bool operator==(const CounterKinds&) const = default;
 };
 
-/// Those that `mentioned`, which is in capitals, needs. Each paragraph declares the name that is its
-/// second word, and may use those before it.
+/// Those that `mentioned`, which is in capitals, needs. Each paragraph declares the name that is
+/// its second word, and may use those before it.
 std::string paragraphs_in_use(std::string_view paragraphs, const std::string& mentioned);
 
 /// The standard function blocks in Structured Text, without the typed variants, such as CTU_DINT,

@@ -1,6 +1,7 @@
 #include "st/library/vendors.hpp"
 
 #include <sstream>
+#include <utility>
 
 #include "st/embedded_vendors.hpp"
 #include "st/library/blocks.hpp"
@@ -73,8 +74,8 @@ std::string vendor_library(const syntax::Tree& user, Diagnostics& diagnostics) {
   }
   const std::string names = fmt::to_string(fmt::join(wanted, " "));
   std::string text;
-  for (const std::string_view part : {vendors::tc2_system_st, vendors::tc2_utilities_st,
-                                      vendors::tc2_math_st, vendors::util_st})
+  for (const std::string_view part :
+       {vendors::tc2_system_st, vendors::tc2_utilities_st, vendors::tc2_math_st, vendors::util_st})
     text += paragraphs_in_use(part, names);
   // Other libraries have types of the names of its plainer ones, such as ST_Alarm.
   const bool has_packml = names.find("PML") != std::string::npos ||

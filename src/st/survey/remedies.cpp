@@ -84,8 +84,9 @@ Blocker blocker_for(const Findings::Error& error) {
   Kind kind = Kind::error;
   if (has_any(message, {"stand-in", "{stand_in"})) {
     kind = Kind::stand_in;
-  } else if (has_any(message, {"--order", "--tool", "--strings", "controller's period",
-                               "several PROGRAMs", "`addresses`", "addresses = ", "`tags`", "`leave_out`"})) {
+  } else if (has_any(message,
+                     {"--order", "--tool", "--strings", "controller's period", "several PROGRAMs",
+                      "`addresses`", "addresses = ", "`tags`", "`leave_out`"})) {
     kind = Kind::setting;
   } else if (error.is_unsupported ||
              has_any(message, {"not supported", "in the file of its block"}) ||

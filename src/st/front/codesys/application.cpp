@@ -40,11 +40,10 @@ Excerpt read_codesys_tasks(std::string_view text, std::uint32_t file) {
       }
       if (calls.empty()) continue;
       add(position,
-          fmt::format(
-              "CONFIGURATION {} TASK {}(INTERVAL := T#{:.0f}us, PRIORITY := {:.0f}); {} "
-              "END_CONFIGURATION",
-              syntax::kTaskFiles, name, number_in(task, "interval"), number_in(task, "priority"),
-              calls));
+          fmt::format("CONFIGURATION {} TASK {}(INTERVAL := T#{:.0f}us, PRIORITY := {:.0f}); {} "
+                      "END_CONFIGURATION",
+                      syntax::kTaskFiles, name, number_in(task, "interval"),
+                      number_in(task, "priority"), calls));
     }
   }
   return excerpt;

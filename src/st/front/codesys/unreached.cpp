@@ -32,9 +32,9 @@ class Reach {
     const auto is_named = [&](const syntax::Expression& value) {
       return mentions_.all.contains(upper(value.text));
     };
-    const bool is_used = is_wanted(type.names.at(0)) ||
-                         (type.type.form == syntax::TypeForm::enumeration &&
-                          std::ranges::any_of(type.type.arguments, is_named));
+    const bool is_used =
+        is_wanted(type.names.at(0)) || (type.type.form == syntax::TypeForm::enumeration &&
+                                        std::ranges::any_of(type.type.arguments, is_named));
     if (is_used && reached_.insert(&type).second) mentions_.add(type);
   }
 

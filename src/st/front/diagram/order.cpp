@@ -123,8 +123,9 @@ std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, 
     }
   }
   std::ranges::stable_sort(turns, {}, [&](std::size_t index) {
-    return diagram.rules == Rules::codesys && !diagram.is_numbered ? elements[index].network
-                                           : elements[index].order.value_or(0);
+    return diagram.rules == Rules::codesys && !diagram.is_numbered
+               ? elements[index].network
+               : elements[index].order.value_or(0);
   });
   for (Indexes* list : {&placed, &waiting}) {
     if (sequence != Order::by_file || !blocks_wait) sort_by_position(*list, diagram);

@@ -25,16 +25,15 @@ const Tag& fault_log(Project& project) {
   const Position position = project.controller.position;
   const DataType& dint = atomic("DINT");
   const DataType& integer = atomic("INT");
-  const DataType& type =
-      project.types.structure_of("__FaultLog",
-                                 {{"Time", &atomic("LINT")},
-                                  {"Kind", &integer},
-                                  {"Code", &integer},
-                                  {"Info", &project.types.array_of(dint, "8", position)},
-                                  {"MajorEvents", &integer},
-                                  {"MinorEvents", &integer},
-                                  {"MajorFaultBits", &dint},
-                                  {"MinorFaultBits", &dint}});
+  const DataType& type = project.types.structure_of(
+      "__FaultLog", {{"Time", &atomic("LINT")},
+                     {"Kind", &integer},
+                     {"Code", &integer},
+                     {"Info", &project.types.array_of(dint, "8", position)},
+                     {"MajorEvents", &integer},
+                     {"MinorEvents", &integer},
+                     {"MajorFaultBits", &dint},
+                     {"MinorFaultBits", &dint}});
   return project.own_tags.add(
       {.name = type.name, .type = &type, .position = position, .variable = "__Faults"});
 }

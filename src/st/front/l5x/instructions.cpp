@@ -172,7 +172,8 @@ const Instruction* find_instruction(const std::string& name) {
   static const std::map<std::string, Instruction> by_name = [] {
     std::map<std::string, Instruction> all;
     for (const auto& group : {basic_instructions(), timing_instructions(), memory_instructions(),
-                              file_instructions(), motion_instructions(), system_instructions(), message_instructions(), process_instructions()}) {
+                              file_instructions(), motion_instructions(), system_instructions(),
+                              message_instructions(), process_instructions()}) {
       for (const Instruction& instruction : group) {
         std::istringstream names{std::string(instruction.names)};
         for (std::string each; names >> each;) all.emplace(each, instruction);

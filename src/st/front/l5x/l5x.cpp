@@ -97,8 +97,9 @@ class Reader {
           project_.trial = nullptr;
           if (!error) continue;
           has_any = true;
-          diagnostics_.warn(routine.position, "nothing calls this, so it is left out, though " +
-                                                  error->message.substr(0, error->message.find(';')));
+          diagnostics_.warn(routine.position,
+                            "nothing calls this, so it is left out, though " +
+                                error->message.substr(0, error->message.find(';')));
         }
       }
     }

@@ -64,10 +64,11 @@ void queue(Lowering& at) {
     } else if (given.type != array.type) {
       at.fail_type(given, array.type->name);
     }
-    at.require(at.code(fmt::format("LOGIX__{}(_0, _1, _2, _3, _4{})",
-                       loads ? "LOAD" : "UNLOAD", loads ? "" : ", _5"),
-           {control.code, at.address(array), room(at, array), at.address(item),
-            at.number(array.type->size), at.boolean(at.mnemonic() == "FFU")}), kOutOfRange);
+    at.require(at.code(fmt::format("LOGIX__{}(_0, _1, _2, _3, _4{})", loads ? "LOAD" : "UNLOAD",
+                                   loads ? "" : ", _5"),
+                       {control.code, at.address(array), room(at, array), at.address(item),
+                        at.number(array.type->size), at.boolean(at.mnemonic() == "FFU")}),
+               kOutOfRange);
     if (!loads && item.type->is_number()) at.store(given, item);
   };
   if (!at.is_prescan()) at.put_if(at.code("_0 AND NOT _1", {at.power, enabled}), move_item);
@@ -81,8 +82,9 @@ void shift_bits(Lowering& at) {
   const Value control = at.tag(1, "CONTROL");
   note_preset(at, control, "LEN", 3);
   at.require(at.code("LOGIX__SHIFT(_0, _1, _2, _3, _4, _5)",
-         {control.code, at.power, at.address(array), room(at, array), at.read(at.tag(2, "BOOL")),
-          at.boolean(at.mnemonic() == "BSL")}), kOutOfRange);
+                     {control.code, at.power, at.address(array), room(at, array),
+                      at.read(at.tag(2, "BOOL")), at.boolean(at.mnemonic() == "BSL")}),
+             kOutOfRange);
 }
 
 /// Each letter of `kinds` is an operand: a string, a number, or the destination.

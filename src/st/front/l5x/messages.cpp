@@ -78,8 +78,7 @@ class Message : Operands {
     const auto input = [&](const char* member) {
       return place(node(Form::member, member, syntax::nodes(name(own))));
     };
-    const Value carried = reads ? input(part)
-                                : member_of({name(own), &type, &carrier, 0}, part);
+    const Value carried = reads ? input(part) : member_of({name(own), &type, &carrier, 0}, part);
     const Value& from = reads ? carried : local;
     const Value to = writable(reads ? local : carried);
     const Expression ends =
@@ -141,11 +140,8 @@ Block connect_messages(Project& project, Needs& needs) {
 }
 
 std::vector<Instruction> message_instructions() {
-  return {{.names = "MSG",
-           .operands = 1,
-           .runs = Runs::always,
-           .lower = send,
-           .since = Level::k0_8}};
+  return {
+      {.names = "MSG", .operands = 1, .runs = Runs::always, .lower = send, .since = Level::k0_8}};
 }
 
 }  // namespace vplc::st::logix

@@ -1,5 +1,5 @@
-// MSG. vplc sends no message itself: a link or a device carries the data of each, through a tag that
-// the description connects.
+// MSG. vplc sends no message itself: a link or a device carries the data of each, through a tag
+// that the description connects.
 #pragma once
 
 #include "st/front/l5x/operands.hpp"

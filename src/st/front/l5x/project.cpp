@@ -118,11 +118,10 @@ Project::Project(const XmlFile& file, Diagnostics& reports, const Dialect& diale
       return routine.second.instructions.contains("LDLG");
     });
   };
-  tells_caller = rules >= Level::k0_8 &&
-                 (std::ranges::any_of(add_ons, needs_caller) ||
-                  std::ranges::any_of(programs, [](const auto& entry) {
-                    return entry.second.fault_routine != nullptr;
-                  }));
+  tells_caller = rules >= Level::k0_8 && (std::ranges::any_of(add_ons, needs_caller) ||
+                                          std::ranges::any_of(programs, [](const auto& entry) {
+                                            return entry.second.fault_routine != nullptr;
+                                          }));
 }
 
 bool Project::leaves_out(pugi::xml_node task) const {
@@ -305,8 +304,8 @@ void Project::read_rungs(Routine& routine, pugi::xml_node content) {
   }
 }
 
-/// An edit that has been accepted but not assembled leaves both versions in the export. The program's
-/// TestEdits says which of them its controller ran.
+/// An edit that has been accepted but not assembled leaves both versions in the export. The
+/// program's TestEdits says which of them its controller ran.
 bool Project::is_running_version(pugi::xml_node rung, Position position) {
   const std::string_view type = rung.attribute("Type").as_string("N");
   if (type == "N") return true;

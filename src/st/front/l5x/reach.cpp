@@ -1,5 +1,7 @@
 #include "st/front/l5x/reach.hpp"
 
+#include <utility>
+
 namespace vplc::st::logix {
 namespace {
 

@@ -173,7 +173,7 @@ void Lowering::lower_instruction(const Element& element) {
     return call_add_on(add_on->second);
   }
   if (instruction == nullptr || project_.rules < instruction->since ||
- (instruction->needs_axes && !project_.types.has_axes()))
+      (instruction->needs_axes && !project_.types.has_axes()))
     refuse(here(), "the instruction {} is not supported", mnemonic_);
   if (instruction->operands != kAnyNumber && instruction->operands != element.operands.size())
     fail(here(), "{} takes {} operands", mnemonic_, instruction->operands);

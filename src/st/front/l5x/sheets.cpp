@@ -22,7 +22,8 @@ std::string rung_of(const std::string& type) {
       {" LIM LIMIT ", "LIM(@.LowLimit,@.Test,@.HighLimit)OTE(@.Dest)"},
       {" MEQ ", "MEQ(@.Source,@.Mask,@.Compare)OTE(@.Dest)"},
       {" BAND ",
-       "XIC(@.In1)XIC(@.In2)XIC(@.In3)XIC(@.In4)XIC(@.In5)XIC(@.In6)XIC(@.In7)XIC(@.In8)OTE(@.Out)"},
+       "XIC(@.In1)XIC(@.In2)XIC(@.In3)XIC(@.In4)XIC(@.In5)XIC(@.In6)XIC(@.In7)XIC(@.In8)OTE(@."
+       "Out)"},
       {" BOR ",
        "[XIC(@.In1),XIC(@.In2),XIC(@.In3),XIC(@.In4),XIC(@.In5),XIC(@.In6),XIC(@.In7),XIC(@.In8)]"
        "OTE(@.Out)"},

@@ -1,5 +1,7 @@
 #include "st/front/l5x/stated_tags.hpp"
 
+#include <algorithm>
+
 #include "base/number.hpp"
 #include "st/front/l5x/reach.hpp"
 

@@ -97,7 +97,7 @@ struct Attribute {
   bool can_be_set = false;
 };
 
-void system_value(Lowering& at) {
+const std::map<std::string, Attribute>& attributes() {
   // A module that is not connected is waiting to try again, after a request that timed out.
   static const std::map<std::string, Attribute> all{
       {"WALLCLOCKTIME.DATETIME", {read_clock, Level::k0_7}},
@@ -130,6 +130,11 @@ void system_value(Lowering& at) {
       {"FAULTLOG.MINOREVENTS", {.lower = move_count, .can_be_set = true}},
       {"FAULTLOG.MAJORFAULTBITS", {.lower = move_count, .can_be_set = true}},
       {"FAULTLOG.MINORFAULTBITS", {.lower = move_count, .can_be_set = true}}};
+  return all;
+}
+
+void system_value(Lowering& at) {
+  const auto& all = attributes();
   const std::string wanted = upper(fmt::format("{}.{}", at.texts()[0], at.texts()[2]));
   const auto found = all.find(wanted);
   if (found == all.end() || at.project().rules < found->second.since ||

@@ -75,7 +75,8 @@ class Planner {
         project_.diagnostics.within({}, project_.xml.position(node), fmt::format("task {}", name));
     const std::string type = upper(attribute(node, "Type"));
     if (attribute(node, "Class") == "Safety")
-      refuse(position, "a safety task is not supported; keep it on a safety controller, and name it in "
+      refuse(position,
+             "a safety task is not supported; keep it on a safety controller, and name it in "
              "the controller's `leave_out`");
     const bool is_inhibited = node.attribute("InhibitTask").as_bool();
     if (is_inhibited) project_.diagnostics.warn(position, kInhibited);
@@ -105,7 +106,8 @@ class Planner {
     for (const pugi::xml_node node : project_.controller.node.child("Programs")) {
       const auto program = project_.programs.find(upper(attribute(node, "Name")));
       if (program == project_.programs.end()) continue;
-      project_.attempt([&] { add_program(program->second, target_of(program->second), {}, false); });
+      project_.attempt(
+          [&] { add_program(program->second, target_of(program->second), {}, false); });
     }
   }
 
@@ -113,7 +115,8 @@ class Planner {
                    bool is_inhibited) {
     if (std::string_view(program.node.attribute("Type").as_string("Normal")) != "Normal")
       refuse(program.position, "equipment phases and sequences are not supported");
-    if (!is_inhibited && project_.rules < Level::k0_8 && !attribute(program.node, "FaultRoutineName").empty())
+    if (!is_inhibited && project_.rules < Level::k0_8 &&
+        !attribute(program.node, "FaultRoutineName").empty())
       refuse(program.position, "a fault routine is not supported; a fault always stops the scan");
     if (program.node.attribute("Disabled").as_bool()) {
       project_.diagnostics.warn(program.position, kInhibited);
