@@ -24,11 +24,24 @@ The order came from `vplc survey` on each project, and from reading the places t
 | Cam switches, registration, axis attributes, and messages to sockets and the memory card | The rest of 13 | Thousands | No |
 | C code, Siemens, B&R | 19 to 24 | | Not in scope |
 
-RESULTS
+**14 of the 28 now run,** each for 1,000 scans with status 0 and no stand-in. No recording of their outputs exists, so that says nothing more of their values.
+
+| Project | What it is | Settings outside its files |
+|---|---|---|
+| 6, 10, 16, 18 | Conveyors, a sorter and PackML states, which ran before | None |
+| 25 to 28 | Four of OpenPLC, which ran before | `addresses`, and `order` for three |
+| 3 | Two robot cells in TwinCAT, with PackML | None. Commands took both cells through Aborted, Stopped, Idle, Execute, Held and Stopped, and the robot followed |
+| 7 | A pick-and-place unit in TwinCAT | None. Its `%I*` and `%Q*` need a `VAR_CONFIG` on a plant |
+| 9 | PackML in CODESYS's files | None |
+| 14 | The Logix process unit | A period of 2.5 ms. In 40,000 scans it had no fault, and its message timed out and was sent again every 30 s |
+| 15 | A pallet handler, as one routine | Nine entries of `tags` |
+| 17 | A cooker, as one program | Three entries of `tags` |
+
+The filler (13) has 69 blockers in 275 places with its safety task left out, where it had 76 in 631, and 99% of its rungs are accepted. Nearly all the rest is of motion.
 
 ## Fault routines
 
-The process unit's handler clears every fault, so a scan that stops at the first bad subscript would stop a line that Logix keeps running.
+The process unit's handler clears every fault, so a scan that stops at the first bad subscript would stop a line that Logix keeps running. Its saved history has a fault of code 34, so that has happened.
 
 | Option | Verdict |
 |---|---|
@@ -57,5 +70,6 @@ For CFC, two other public readers take the order of the list too, and in project
 ## Wrong guesses
 
 - That project 7 needed charts inside actions. vplc had those. Its chart names two actions that were renamed, and nothing calls that chart, so TwinCAT never compiled it.
+- That its tasks were read. TwinCAT's PLCopen XML keeps them in `addData`, outside any configuration, and vplc passed them over in silence. That showed only because nothing could be called unused with no task.
 - That project 17 needed SFC and FBD. Its chart has one step, its diagram is empty, and nothing calls either.
 - That the manual in project 3 describes the library that it uses. The project has the member names of an earlier version, so both spellings are there.

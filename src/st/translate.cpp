@@ -80,7 +80,8 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
     if (file + 1 == sources.size()) {
       // In a survey, code that could not be read may use any other.
       const Findings* const findings = diagnostics.findings();
-      if (unused == Unused::dropped && is_new && (findings == nullptr || !findings->has_errors()))
+      if (unused == Unused::dropped && is_new && options.program_name.empty() &&
+          (findings == nullptr || !findings->has_errors()))
         drop_unreached(user, tools, diagnostics);
       motion = motion_library(user, options.dialect, tools);
       // They may use the standard blocks, which come by what the sources mention.

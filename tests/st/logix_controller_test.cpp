@@ -73,7 +73,7 @@ TEST(LogixFaults, ATestThatFaultsIsFalseAndATimerIsLeftAlone) {
   Machine machine(handled(ladder({"XIO(list[0].[i])OTE(Out)", "TON(t,?,?)", "FFL(x,list,c,?,?)"})));
   machine.set("Clears", "TRUE");
   machine.set("t.PRE", "500");
-  EXPECT_EQ(machine.trace("i", "0 32 1", "Out"), "TRUE FALSE TRUE");
+  EXPECT_EQ(machine.trace("i", "0 32 1", "Out"), "1 0 1");
   machine.set("t.PRE", "-1");
   EXPECT_EQ(machine.scan(), "");
   EXPECT_EQ(machine.get_all("Code t.DN"), "34 FALSE");
@@ -177,10 +177,10 @@ TEST(LogixMessages, OneWithNoPeerWaitsAndThenFails) {
       messaging("MessageType='CIP Data Table Write' RequestedLength='1' LocalElement='Level'"),
       {.period = 10s});
   machine.set("Level", "2.5");
-  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE TRUE", "m.ST"), "FALSE TRUE TRUE TRUE FALSE");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE TRUE", "m.ST"), "0 1 1 1 0");
   EXPECT_EQ(machine.get_all("m.ER m.DN m.ERR m.EXERR m:Message.Request"), "TRUE FALSE 1 516 0.0");
   machine.set("m:Message.Connected", "TRUE");
-  EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.ER"), "TRUE FALSE FALSE");
+  EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.ER"), "1 0 0");
   EXPECT_EQ(machine.get_all("m.DN m.ERR m:Message.Request"), "TRUE 0 2.5");
 }
 
@@ -295,7 +295,7 @@ TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {
           ladder({"ADD(n,1,n)"}, "Count"),
       .add_ons = kPick};
   Machine machine(project.text(), {.period = 10ms});
-  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE", "Done"), "FALSE TRUE TRUE TRUE");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE", "Done"), "0 1 1 1");
   EXPECT_EQ(machine.get_all("t.DN a.Own[1] latch.OutNot n"), "FALSE 1 FALSE 4");
   EXPECT_THAT(errors_of(with(project.text(), "'SEL'", "'PIDE'")),
               HasSubstr("sheet 1, PIDE choice: the block PIDE is not supported"));
@@ -315,7 +315,8 @@ TEST(LogixProcess, ALagFollowsAStepAsItsTimeSays) {
   machine.set("f.In", "60");
   machine.scan(100);
   EXPECT_NEAR(std::stod(machine.get("f.Out")), 125 - 100 * std::exp(-0.995), 0.01);
-  EXPECT_EQ(machine.trace("f.Initialize", "TRUE FALSE", "f.Out"), "125.0 125.0");
+  EXPECT_EQ(machine.trace("f.Initialize", "TRUE", "f.Out"), "125.0");
+  machine.set("f.Initialize", "FALSE");
   machine.set("f.Lead", "1");  // An equal lead undoes the lag.
   machine.trace("f.In", "0", "f.Out");
   EXPECT_NEAR(std::stod(machine.get("f.Out")), 5, 0.001);
@@ -374,7 +375,7 @@ TEST(LogixProcess, AProfileWaitsForItsProcessAndHoldsOnABadInput) {
   for (const char* tag : {"r.ProgProgReq", "r.ProgAutoReq", "r.TimeRate", "r.GuarRamp"})
     machine.set(tag, "TRUE");
   EXPECT_EQ(machine.trace("r.PV", "0 0 2", "r.Out"), "2.0 2.0 4.0");  // By time: 10 in 5 minutes.
-  EXPECT_EQ(machine.trace("r.PVFault", "TRUE", "r.Hold"), "TRUE");
+  EXPECT_EQ(machine.trace("r.PVFault", "TRUE", "r.Hold"), "1");
   EXPECT_EQ(machine.get_all("r.Out r.Status r.ProgOper"), "4.0 3 TRUE");
 }
 

@@ -428,16 +428,17 @@ TEST(Logix, TheDescriptionGivesTagsAddresses) {
 }
 
 TEST(Logix, OneRunListsAllThatIsNotSupported) {
-  const Project project{.tags = tags("M:MESSAGE A:DINT"),
-                        .routines = ladder({"NOP()", "MSG(M)XIC(M.DN)MAS(X,Y,% of Maximum)",
-                                            "[MSG(M),XIC(S:V)]", "GSV(Axis,X,HomeMode,A)"}) +
-                                    "<Routine Name='Loops' Type='FBD'/>",
-                        .other_tasks = "<Task Name='Safe' Class='Safety'/>"};
+  const Project project{
+      .tags = tags("M:ALARM_DIGITAL A:DINT"),
+      .routines = ladder({"NOP()", "IOT(M)XIC(M.DN)MAS(X,Y,% of Maximum)", "[IOT(M),XIC(S:V)]",
+                          "GSV(Axis,X,HomeMode,A)JSR(Loops,0)"}) +
+                  "<Routine Name='Loops' Type='SFC'/>",
+      .other_tasks = "<Task Name='Safe' Class='Safety'/>"};
   EXPECT_THAT(errors_of(project.text()),
-              AllOf(HasSubstr("main.st:3:31: error: P, routine Main, rung 1, MSG(M): the "
-                              "instruction MSG is not supported (the first of 2 places)"),
-                    HasSubstr("MAS is not"), HasSubstr("type MESSAGE"), HasSubstr("S:V"),
-                    HasSubstr("AXIS.HOMEMODE"), HasSubstr("in FBD"), HasSubstr("safety task")));
+              AllOf(HasSubstr("main.st:3:31: error: P, routine Main, rung 1, IOT(M): the "
+                              "instruction IOT is not supported (the first of 2 places)"),
+                    HasSubstr("MAS is not"), HasSubstr("type ALARM_DIGITAL"), HasSubstr("S:V"),
+                    HasSubstr("AXIS.HOMEMODE"), HasSubstr("in SFC"), HasSubstr("safety task")));
 }
 
 TEST(Logix, MistakesAreNamed) {

@@ -112,13 +112,13 @@ END_PROGRAM)");
 }
 
 TEST_F(Surveys, WhatWasNotReadIsNotAlsoListedAsMissing) {
-  save("Limits.gvl", "VAR_GLOBAL High, Low : INT; END_VAR");
+  save("Limits.var", "VAR_GLOBAL High, Low : INT; END_VAR");
   save("buffer.st",
        "FUNCTION_BLOCK Buffer VAR_GENERIC CONSTANT N : INT; END_VAR\n"
        "METHOD Push x := 1; END_METHOD END_FUNCTION_BLOCK");
   save("main.st", program_of("b : Buffer; bad : ARRAY OF INT; n : INT;",
                              "b.Push(); n := Limits.High + Low; bad[1] := 0; n := 2;"));
-  EXPECT_THAT(blockers(), ElementsAre(HasSubstr("(.GVL)"), HasSubstr("VAR_GENERIC"),
+  EXPECT_THAT(blockers(), ElementsAre(HasSubstr("(.VAR)"), HasSubstr("VAR_GENERIC"),
                                       HasSubstr("expected '['")));
   EXPECT_THAT(found_.stand_ins, IsEmpty());
   EXPECT_EQ(share(), "1/5");
@@ -143,11 +143,11 @@ TEST_F(Surveys, AnExportCountsItsRungsAndTheElementsThatAreNotRead) {
 <Routine Name="R" Type="RLL"><RLLContent>
 <Rung Number="0"><Text>XIC(A)OTE(A);</Text></Rung>
 <Rung Number="1"><Text>IOT(A)IOT(A)XIC(Lacks)OTE(A);</Text></Rung>
-<Rung Number="2"><Text>XIC(A)OTL(A);</Text></Rung><Rung Number="3"><Text>DCS(A);</Text></Rung></RLLContent></Routine>
-<Routine Name="D" Type="FBD"><FBDContent><Sheet><IRef ID="0"/><ORef ID="1"/></Sheet></FBDContent>
+<Rung Number="2"><Text>XIC(A)JSR(D,0);</Text></Rung><Rung Number="3"><Text>DCS(A);</Text></Rung></RLLContent></Routine>
+<Routine Name="D" Type="SFC"><SFCContent><Step ID="0"/><Step ID="1"/></SFCContent>
 </Routine></Routines></Program></Programs></Controller></RSLogix5000Content>)");
   EXPECT_THAT(blockers(), ElementsAre("2 the instruction IOT is not supported @ 5",
-                                      HasSubstr("FBD"), HasSubstr("DCS"), HasSubstr("Lacks")));
+                                      HasSubstr("SFC"), HasSubstr("DCS"), HasSubstr("Lacks")));
   EXPECT_THAT(found_.blockers[2].remedy, HasSubstr("must stay on a safety controller"));
   EXPECT_EQ(found_.blockers[0].places[0].within, "P, routine R, rung 1, IOT(A)");
   EXPECT_EQ(share(), "2/6");

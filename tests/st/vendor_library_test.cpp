@@ -204,7 +204,7 @@ TEST(Cfc, AWireFromALaterBlockHasItsLastValue) {
                       .box(10, 1, {"CLK", "Q", "R_TRIG", "r"})
                       .end("Output", "Now", 21, "<v n='SetReset'>Set</v>")
                       .wired({{1, 10}, {11, 20}, {11, 21}}));
-  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE", "Old"), "FALSE TRUE FALSE");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE", "Old"), "0 1 0");
   EXPECT_EQ(machine.get("Now"), "TRUE");
 }
 
@@ -235,6 +235,20 @@ TEST(UnusedCode, IsLeftOutOfAProjectThatItsOwnToolWouldBuild) {
   EXPECT_THAT(
       errors_of(kUnused + "ACTION More : Reset(); END_ACTION VAR_GLOBAL o : Old; END_VAR " + kTask),
       HasSubstr("Missing"));
+}
+
+TEST(TwinCatExports, TheirTasksDecideWhatRunsAndHowOften) {
+  const std::string text = R"(<project xmlns="http://www.plcopen.org/xml/tc6_0200"><types/>
+    <addData><data><resource name="Line"><task name="Slow" interval="PT0.03S" priority="20">
+    <pouInstance name="MAIN" typeName=""/></task><addData><data>
+    <pou name="MAIN" pouType="program"><interface><localVars><variable name="n"><type><INT/></type>
+    </variable></localVars></interface><body><ST><xhtml>n := n + 1;</xhtml></ST></body></pou>
+    </data></addData></resource></data></addData></project>)";
+  for (const auto& [options, count] : {std::pair(CompileOptions(), "2"), {kOldRules, "6"}}) {
+    Machine machine(text, options);
+    EXPECT_EQ(machine.scan(6), "");
+    EXPECT_EQ(machine.get("n"), count);
+  }
 }
 
 TEST(CodesysFiles, AnApplicationHasListsTypesAndTasks) {

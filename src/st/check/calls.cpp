@@ -176,7 +176,8 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
   } else if (has_routine(origin(), target.text)) {
     method = make_routine(own_instance(target.position), *origin(), target);
   } else if (const auto entry = definitions_.find(upper(target.text));
-             entry != definitions_.end() && (!in_library || is_motion_name(entry->first))) {
+             entry != definitions_.end() &&
+             (!in_library || is_motion_name(entry->first) || entry->first.starts_with("PML__"))) {
     callee = entry->second.pou;
     if (callee != nullptr && callee->kind == PouKind::program) {
       instance = program_instance(entry->second, target.position);

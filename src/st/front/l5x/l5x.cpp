@@ -273,7 +273,8 @@ class Reader {
     const Wiring wiring(value);
     const std::string address = project_.rules < Level::k0_8 ? upper(value) : wiring.address;
     if (wire_drive(name, address, position)) return;
-    Operands operands(project_, project_.controller, position, needs_);
+    Needs unused;  // An entry that only states a type is no use of its tag.
+    Operands operands(project_, project_.controller, position, address.empty() ? unused : needs_);
     const Value tag =
         operands.writable(operands.place(parse_operand(name, position, Language::ladder)));
     if (!tag.offset || tag.bit) fail(position, "expected a tag whose subscripts are numbers");

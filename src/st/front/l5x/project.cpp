@@ -135,7 +135,7 @@ void Project::check_left_out() {
     const pugi::xml_node task = controller.node.child("Tasks").find_child(
         [&](pugi::xml_node each) { return upper(attribute(each, "Name")) == upper(name); });
     if (attribute(task, "Class") != "Safety")
-      fail(controller.position, "`leave_out` names '{}', which is no safety task here", name);
+      refuse(controller.position, "`leave_out` names '{}', which is no safety task here", name);
   }
 }
 

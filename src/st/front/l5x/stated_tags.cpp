@@ -32,7 +32,7 @@ Part& follow(Part& all, const Expression& path, Position position) {
   if (path.form == Form::member) return whole.part(path.text, position);
   const auto index = parse_number<std::uint16_t>(path.operands.back().text);
   if (path.form != Form::index || path.operands.size() != 2 || !index)
-    fail(position, "expected members, and single subscripts that are numbers");
+    refuse(position, "expected members, and single subscripts that are numbers");
   whole.count = std::max<std::uint32_t>(whole.count, *index + 1);
   return whole.part("", position);
 }
@@ -40,17 +40,17 @@ Part& follow(Part& all, const Expression& path, Position position) {
 const DataType& type_of(const Part& part, const std::string& path, Types& types) {
   if (part.parts.empty()) {
     if (part.type.empty()) {
-      fail(part.position,
-           "the export does not give the type of {}; state it after the address, as in "
-           "\"%ID4 : REAL\", or by itself if only its bits have addresses",
-           path);
+      refuse(part.position,
+             "the export does not give the type of {}; state it after the address, as in "
+             "\"%ID4 : REAL\", or by itself if only its bits have addresses",
+             path);
     }
     const DataType& type = types.find(part.type, part.position);
-    if (type.is(Shape::unknown)) fail(part.position, "there is no type {}", part.type);
+    if (type.is(Shape::unknown)) refuse(part.position, "there is no type {}", part.type);
     return type;
   }
   if (!part.type.empty() || (part.count > 0 && part.parts.size() > 1))
-    fail(part.position, "the entries for {} do not agree on what it is", path);
+    refuse(part.position, "the entries for {} do not agree on what it is", path);
   if (part.count > 0) {
     return types.array_of(type_of(part.parts[0], path + ":Element", types),
                           fmt::to_string(part.count), part.position);
@@ -105,7 +105,7 @@ void add_stated_tags(Project& project, const Dialect& dialect) {
       const std::string type = is_bit ? "BOOL" : wiring.type;
       Part& part = follow(all, path, position);
       if (!part.type.empty() && !type.empty() && part.type != type)
-        fail(position, "another entry gives this the type {}", part.type);
+        refuse(position, "another entry gives this the type {}", part.type);
       if (!type.empty()) part.type = type;
     });
   }

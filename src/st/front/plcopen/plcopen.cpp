@@ -109,7 +109,10 @@ class Reader {
         if (kind == "Interface") return add_pou(node, "INTERFACE");
         if (kind == "dataType") return add_data_type(node);
         if (kind == "globalVars") return begin(node), add_section(node);
-        if (kind == "configuration") add_configuration(node);
+        if (kind == "configuration") add_configuration(node, "Exported");
+        // TwinCAT keeps its one resource outside any configuration.
+        if (kind == "data" && !node.child("resource").empty() && xml_.rules() >= Level::k0_8)
+          add_configuration(node, syntax::kTaskFiles);
         if (kind == "configVariable") add_wire(node);
         if (kind == "union") xml_.refuse_unsupported(node);
         visit(node);
@@ -313,13 +316,17 @@ class Reader {
     }
   }
 
-  void add_configuration(Node configuration) {
+  void add_configuration(Node configuration, std::string_view name) {
     const auto is_instance = [](Node node) {
       return std::string_view(node.name()) == "pouInstance";
     };
     if (configuration.find_node(is_instance).empty()) return;
     begin(configuration);
-    add(configuration, "CONFIGURATION Exported");
+    add(configuration, "CONFIGURATION {}", name);
+    if (name == syntax::kTaskFiles) {
+      diagnostics_.note_new_rule(xml_.position(configuration),
+                                 "the tasks here now decide what runs, and how often");
+    }
     for (const Node resource : configuration.children("resource")) {
       add(resource, "RESOURCE Each ON PLC");
       for (const Node task : resource.children("task")) {

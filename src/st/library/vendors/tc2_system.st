@@ -2,8 +2,16 @@ TYPE PVOID : POINTER TO BYTE; END_TYPE
 
 FUNCTION MEMMOVE : UDINT
   VAR_INPUT destAddr, srcAddr : POINTER TO BYTE; n : UDINT; END_VAR
+  VAR Gap, Rest, Part : LINT; END_VAR
   IF destAddr = NULL OR srcAddr = NULL THEN RETURN; END_IF;
-  LOGIX__COPY(TO_LINT(destAddr), TO_LINT(srcAddr), n);
+  // A copy goes upwards, so a move into its own source is made in parts, from the end.
+  Gap := TO_LINT(destAddr) - TO_LINT(srcAddr);
+  Rest := n;
+  WHILE Rest > 0 DO
+    Part := SEL(Gap > 0, Rest, MIN(Gap, Rest));
+    Rest := Rest - Part;
+    LOGIX__COPY(TO_LINT(destAddr) + Rest, TO_LINT(srcAddr) + Rest, Part);
+  END_WHILE;
   MEMMOVE := n;
 END_FUNCTION
 
