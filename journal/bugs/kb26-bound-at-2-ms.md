@@ -10,5 +10,6 @@
   That fits the drills' reports, whose longest gaps list short stalls of several hosts. It is not shown to be the cause of every real miss.
 - **Open.** [Recovery](../recovery.md) ends most of the storm that followed a stall, and the alarm is gone. No fix is possible for a stop of the whole machine that lasts over a period.
 - **Traced since.** [Single misses](../traced-misses.md) has their causes and the fixes. [The release's figures](../figures-0.6.0.md) are the newest.
+- **Rarer since** [copies stay together in a storm](../amplified-storms.md): stalls of three quarters of a period trip 8 histories of 130.
 - **To try next.** Dedicated cores, to tell the machine from the protocol.
 - **Test.** `KnownBugDeadlines.StallsThatAreHarmlessTogetherTripNothingWhenTheyComeApart`.

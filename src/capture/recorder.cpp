@@ -162,9 +162,11 @@ void Recorder::Parts::keep_to_budget() {
   std::vector<Reel*> reels;
   reels.reserve(running.size());
   for (Track* track : running) total += reels.emplace_back(&track->reel())->bytes();
+  static_assert(ShelfSize{}.waiting_bytes + kMostControllerBytes <= kMostWithWaitingBytes);
+  const std::size_t room = std::min(kMostHostBytes, kMostWithWaitingBytes - budget->waiting);
   // The largest gives way, so one that changes little always has its whole span.
   std::ranges::make_heap(reels, {}, &Reel::bytes);
-  while (total > kMostHostBytes || (total > 0 && reels.front()->bytes() > kMostControllerBytes)) {
+  while (total > room || (total > 0 && reels.front()->bytes() > kMostControllerBytes)) {
     std::ranges::pop_heap(reels, {}, &Reel::bytes);
     total -= reels.back()->bytes();
     reels.back()->shorten();

@@ -15,6 +15,8 @@ namespace vplc::capture {
 /// The recorded changes of all controllers of a host, and of any one.
 inline constexpr std::size_t kMostHostBytes = 48U << 20;
 inline constexpr std::size_t kMostControllerBytes = 16U << 20;
+/// Those changes give way to captures that wait for the disk, so that both fit in this.
+inline constexpr std::size_t kMostWithWaitingBytes = 72U << 20;
 
 inline std::filesystem::path folder_of(const plant::Host& host) {
   return host.data_folder / "captures";

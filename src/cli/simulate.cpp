@@ -129,7 +129,7 @@ const Registration kSimulate({
         {"--link", &link, "With --plant: 1G or 10G, in place of each host's described link"},
         {"--cpus", &cpus, "With --plant: share one machine with so many CPUs, as a drill does"},
         {"--disturb", &disturbance,
-         "With --cpus: noise, hiccups, pause, stops, stalls or brownout"},
+         "With --cpus: noise, hiccups, pause, stops, stalls, brownout or busy"},
         {"--json", &json, "With --plant: print the report as a drill's JSON"},
     },
     run,

@@ -52,6 +52,8 @@ os::Shortfalls LaneThread::prepare() {
   // On this thread, whose heap is its own, and before it has a priority that could delay others.
   const bool hurried = std::ranges::any_of(setup_.specs, is_hurried);
   const std::size_t heap_bytes = heap_for_copies(setup_.specs);
+  std::size_t bytes_for_all = 0;
+  for (const replica::Spec& spec : setup_.specs) bytes_for_all += heap_for_copy(spec);
   // The lane's own buffers are then in touched memory too.
   if (hurried) os::prefault(heap_bytes);
   setup_.config.spins = setup_.poll;
@@ -66,6 +68,7 @@ os::Shortfalls LaneThread::prepare() {
     for (store::Slot* slot : setup_.slots) slot->prefault();
     os::prefault(heap_bytes);
   }
+  map_heap(bytes_for_all);
   publish();
   // Starting up is no work for any scan.
   account_.settle(os::thread_cpu_time(), &replica::Work::waiting_ns);

@@ -2,7 +2,10 @@
 
 #include <malloc.h>
 
+#include <thread>
+
 #include "host/lane_case.hpp"
+#include "os/memory.hpp"
 #include "replica/roles/copy.hpp"
 
 namespace vplc::host {
@@ -35,6 +38,21 @@ TEST_F(LaneHeap, HasRoomForACopyAtEverySeatEvenOfTheLastSpare) {
   if (needed == 0) GTEST_SKIP() << "a sanitizer has replaced the heap";
   EXPECT_GE(heap_for_copies(specs), needed);
   EXPECT_LT(heap_for_copies(specs), needed * 3 / 2);
+}
+
+TEST(MapHeap, LeavesCopiesNoNeedToChangeTheAddressSpace) {
+  if (heap_in_use() == 0) GTEST_SKIP() << "a sanitizer has replaced the heap";
+  os::keep_freed_memory();
+  const std::jthread lane([] {
+    constexpr std::size_t kCopyBytes = 400U << 10;
+    std::vector<RawBytes> copies;
+    copies.reserve(20);
+    map_heap(copies.capacity() * kCopyBytes + (1U << 20));
+    const auto mapped = [] { return mallinfo2().arena + mallinfo2().hblkhd; };
+    const std::size_t before = mapped();
+    while (copies.size() < copies.capacity()) copies.emplace_back(kCopyBytes);
+    EXPECT_EQ(mapped(), before);
+  });
 }
 
 }  // namespace

@@ -259,7 +259,7 @@ TEST(KnownBugDeadlines, StallsThatAreHarmlessTogetherTripNothingWhenTheyComeApar
   };
   ASSERT_EQ(trips_of_stalls(0, 1), 0U);
   const bool tripped =
-      happens(10, [&](std::uint64_t seed) { return trips_of_stalls(3, seed) > 0; });
+      happens(130, [&](std::uint64_t seed) { return trips_of_stalls(3, seed) > 0; });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tripped), "tripped");
 }
 

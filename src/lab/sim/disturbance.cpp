@@ -59,7 +59,26 @@ void brownout(World& world, Duration period) {
   world.timeline().after(15 * period, [slow_all] { slow_all(1); });
 }
 
+void busy(World& world, Duration period) {
+  steal(world, 0.3, 25 * period);
+}
+
 }  // namespace
+
+void steal(World& world, double share, Duration length) {
+  const Duration shortest = scaled(world.shortest_period(), 0.15);
+  const Duration longest = scaled(world.shortest_period(), 1.5);
+  const Duration mean_rest = scaled((shortest + longest) / 2, (1 - share) / share);
+  Random& random = world.random();
+  for (std::uint32_t cpu = 0; cpu < world.setup().cpus; ++cpu) {
+    for (Duration after{};;) {
+      const Duration from = after + scaled(mean_rest, -std::log1p(-random.fraction()));
+      after = from + between(random, shortest, longest);
+      if (after > length) break;
+      world.cpus()[cpu].take_away(world.now() + from, after - from);
+    }
+  }
+}
 
 Disturbance disturbance_named(std::string_view name) {
   if (name == "noise") return noise;
@@ -68,7 +87,8 @@ Disturbance disturbance_named(std::string_view name) {
   if (name == "stops") return stops;
   if (name == "stalls") return stalls;
   if (name == "brownout") return brownout;
-  throw InputError("--disturb must be noise, hiccups, pause, stops, stalls or brownout");
+  if (name == "busy") return busy;
+  throw InputError("--disturb must be noise, hiccups, pause, stops, stalls, brownout or busy");
 }
 
 }  // namespace vplc::sim

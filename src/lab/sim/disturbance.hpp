@@ -5,8 +5,12 @@
 
 namespace vplc::sim {
 
-/// Begins now, and is over within 15 of the plant's shortest periods.
+/// Begins now, and is over within 25 of the plant's shortest periods.
 using Disturbance = void (*)(World& world, Duration period);
+
+/// From now on and for so long, each CPU loses that `share` of its time, 0.15 to 1.5 periods at
+/// once.
+void steal(World& world, double share, Duration length);
 
 /// Throws InputError if there is none of that name.
 Disturbance disturbance_named(std::string_view name);

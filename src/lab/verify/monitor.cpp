@@ -25,6 +25,8 @@ constexpr Duration kKeepingInterval = std::chrono::milliseconds(100);
 constexpr int kPassesPerSweep = 10;
 /// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
 constexpr int kJudgeNice = 10;
+/// On crowded CPUs the rings would overflow, and the run would prove nothing.
+constexpr int kReaderNice = -10;
 /// A thread on a borrowed CPU helps only with a shard that has more passes than this waiting.
 constexpr std::size_t kPassesWithoutHelp = 1;
 /// Its usual turn is this much shorter than the longest that it may take.
@@ -164,7 +166,7 @@ class Monitor::Workings {
   }
 
   void follow(std::size_t reader) {
-    prepare_thread({"checker-read", shared_.options.reader_cpus});
+    prepare_thread({"checker-read", shared_.options.reader_cpus, 0, kReaderNice});
     Collector& collector = collectors_[reader];
     for (int passes = 1; !stopping_; ++passes) {
       const Instant began = os::now();

@@ -18,6 +18,11 @@ constexpr Duration kCutOffTime = 5s;
 constexpr Duration kNoticeTime = 100ms;
 /// When disks fail or recover together, all have said so within this time.
 constexpr Duration kDiskNoticeTime = 1500ms;
+/// A storm is over once some usual seat has had no stall for this long, and so many periods.
+constexpr Duration kStormMemory = 1s;
+constexpr int kPeriodsOfStormMemory = 20;
+/// A seat that has been silent for longer is gone, in any weather.
+constexpr Duration kLongestStall = 100ms;
 
 /// Every seat is tested for that, so a seat with no copy need not wait for kCutOffTime.
 bool misses_devices(const Context& context, SeatIndex seat) {
@@ -41,7 +46,32 @@ Duration Planner::shun_time(std::uint64_t count) const {
          bit(std::min(count - kStrikesToShun, kMostDoublings));
 }
 
+std::uint64_t Planner::other_usual_seats() const {
+  std::uint64_t seats = 0;
+  for (const SeatIndex seat : Bits(context_.other_seats() & context_.laid_out_seats())) {
+    if (context_.spec.seats[seat].usual) seats |= bit(seat);
+  }
+  return seats;
+}
+
+bool Planner::in_storm() const {
+  const Instant own_stall = context_.services.recovery.last_stall().ended;
+  if (own_stall == Instant::min()) return false;
+  const Duration period = context_.timing.period;
+  const Instant now = context_.now();
+  const Instant lately = now - std::max(kStormMemory, period * kPeriodsOfStormMemory);
+  if (own_stall < lately) return false;
+  const std::uint64_t usual = other_usual_seats();
+  for (const SeatIndex seat : Bits(usual)) {
+    if (context_.is_closed(seat) || context_.back_at(seat) < lately ||
+        context_.heard_from(seat) < now - std::max(kLongestStall, period * 3))
+      return false;
+  }
+  return usual != 0;
+}
+
 void Planner::strike(SeatIndex seat) {
+  if (in_storm()) return;
   Strikes& strikes = strikes_[seat];
   last_blamed_ = seat;
   if (shunned(seat)) return;
@@ -54,7 +84,7 @@ void Planner::shun(SeatIndex seat) {
 }
 
 bool Planner::shunned(SeatIndex seat) const {
-  return time_ - strikes_[seat].last < shun_time(strikes_[seat].count);
+  return time_ - strikes_[seat].last < shun_time(strikes_[seat].count) && !in_storm();
 }
 
 bool Planner::distrusts(SeatIndex seat) const {
@@ -62,10 +92,11 @@ bool Planner::distrusts(SeatIndex seat) const {
 }
 
 bool Planner::late_again(SeatIndex seat) const {
-  return strikes_[seat].count > 1 && !shunned(context_.spec.seat);
+  return strikes_[seat].count > 1 && !shunned(context_.spec.seat) && !in_storm();
 }
 
 bool Planner::late_lately(SeatIndex seat) const {
+  if (in_storm()) return false;
   const Duration memory = std::max(kFirstShunTime, context_.timing.period * kTrialScans * 20);
   if (shunned(context_.spec.seat)) return seat == last_blamed_;
   return shunned(seat) || (strikes_[seat].count > 0 && time_ - strikes_[seat].last < memory);
@@ -94,12 +125,21 @@ bool Planner::ranks_last(SeatIndex seat, bool holds) const {
          (!holds || context_.now() >= disks_changed_at_ + kDiskNoticeTime);
 }
 
-void Planner::survey(std::uint64_t edition, Duration interval) {
+std::uint64_t Planner::prospects(const Others& others) const {
+  const bool all_stay = context_.serving() && (others.standbys & (others.leaving | cut_off_)) == 0;
+  const std::uint64_t usual = other_usual_seats();
+  // One that answers, but takes no copy, must not keep the place vacant.
+  if (!all_stay || (usual & (refusing_ | cut_off_)) != 0 || !in_storm())
+    return context_.other_seats();
+  return usual & ~others.standbys & ~others.learners;
+}
+
+void Planner::survey(std::uint64_t seats, std::uint64_t edition, Duration interval) {
   willing_ &= std::exchange(answered_, 0);
   if ((willing_ & ~cut_off_) == 0) unwanted_for_ += survey_interval_;
   survey_interval_ = interval;
   ticket_ = context_.services.draw();
-  for (const SeatIndex seat : Bits(context_.other_seats())) {
+  for (const SeatIndex seat : Bits(seats)) {
     context_.to_seat(
         seat, wire::Survey{.seat = context_.spec.seat, .ticket = ticket_, .edition = {edition}});
   }
@@ -108,7 +148,11 @@ void Planner::survey(std::uint64_t edition, Duration interval) {
 void Planner::on_report(const wire::Report& report) {
   if (report.ticket != ticket_) return;
   note_disk(report.seat, report.disk_fails);
-  if (!report.willing || report.program != context_.fingerprint) return forget(report.seat);
+  if (!report.willing || report.program != context_.fingerprint) {
+    refusing_ |= bit(report.seat);
+    return forget(report.seat);
+  }
+  refusing_ &= ~bit(report.seat);
   willing_ |= bit(report.seat);
   answered_ |= bit(report.seat);
   if (!has_bit(cut_off_, report.seat)) unwanted_for_ = {};

@@ -43,8 +43,10 @@ class Planner {
   /// Its last strike came soon after another.
   [[nodiscard]] bool late_again(SeatIndex seat) const;
 
-  /// Asks the other seats whether they would take a copy, and gives them `interval` to answer.
-  void survey(std::uint64_t edition, Duration interval);
+  /// Asks those seats whether they would take a copy, and gives them `interval` to answer.
+  void survey(std::uint64_t seats, std::uint64_t edition, Duration interval);
+  /// The seats that are worth asking.
+  [[nodiscard]] std::uint64_t prospects(const Others& others) const;
   void on_report(const wire::Report& report);
   /// The seat is no candidate until it answers another survey.
   void forget(SeatIndex seat) { willing_ &= ~bit(seat); }
@@ -78,6 +80,11 @@ class Planner {
   [[nodiscard]] std::uint64_t failing_disks() const { return failing_disks_; }
 
  private:
+  /// Every usual seat has stalled lately, and come back. Lateness is then no seat's fault, so
+  /// strikes are neither given nor heeded. A copy that moved would cost a fill and datagrams of its
+  /// own, and be as late. See journal/amplified-storms.md.
+  [[nodiscard]] bool in_storm() const;
+  [[nodiscard]] std::uint64_t other_usual_seats() const;
   /// Whether its disk puts the seat behind all others, for a place that it `holds` or does not.
   [[nodiscard]] bool ranks_last(SeatIndex seat, bool holds) const;
   [[nodiscard]] std::size_t rank(SeatIndex seat) const;
@@ -93,6 +100,8 @@ class Planner {
   /// Seats that were willing in this survey or the last, and in this one.
   std::uint64_t willing_ = 0;
   std::uint64_t answered_ = 0;
+  /// Those whose last answer was no.
+  std::uint64_t refusing_ = 0;
   std::uint64_t cut_off_ = 0;
   std::array<Instant, kMaxSeats> cut_off_until_{};
   std::uint64_t failing_disks_ = 0;

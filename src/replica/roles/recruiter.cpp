@@ -278,7 +278,10 @@ void Recruiter::ask_seats(const Planner::Others& known, Duration interval, Insta
       group_.size() < wanted() || (known.standbys & (known.leaving | copy_.planner.cut_off())) != 0;
   const bool can_wait = context.serving() && (!needs_a_seat || known.learners != 0);
   if (can_wait && now < ask_at_) return;
-  copy_.planner.survey(copy_.ledger().edition, interval);
+  const std::uint64_t seats = copy_.planner.prospects(known);
+  // Where there is nobody else to ask, the time that passes ends a stopping host's search.
+  if (seats == 0 && context.other_seats() != 0) return;
+  copy_.planner.survey(seats, copy_.ledger().edition, interval);
   const Duration rest = std::min(context.timing.period * kScansPerSurvey, kLongestSurveyInterval);
   if (rest > kSurveyInterval) ask_at_ = now + context.services.about(rest);
 }
