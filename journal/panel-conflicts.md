@@ -30,3 +30,32 @@ The limit of 10 s went too, since the rule for one address had none.
 ## Mixed releases
 
 The ledger's fields are filled as before, for a successor of 0.7.0. A new host sends 0 for both of the old flags, and a new primary ignores them. Either way more is refused than in 0.7.0, and nothing more is made. A stop is never judged.
+
+## What a primary cannot know
+
+An outside check saw an older write accepted, 1.09 s into a deploy of a new period. Its record is lost, so the whole path was read, from the socket to the scan.
+The first suspects were cycles and periods. They were wrong: the rule compares only times, and a live change keeps its primary and its table.
+
+| Way | Verdict |
+|---|---|
+| A new run: a resume, a restart or a rebuilt controller | **Reproduced.** The ledger's note of the last write is on no disk. The same check saw a deploy rebuild a controller that only seemed halted, and a write waits a second for a primary. So this is the likely one, but nothing proves that |
+| One value at two addresses, as a word and one of its bits | **Reproduced.** The table goes by address |
+| The primary's calendar is set back between its offer and the write | Found by reading. The panel's last answer then seems later by the step |
+| A takeover, a move, a fresh copy, a full table, a scan that faults | Each already stands for a change of everything |
+| A deploy gives the value another address | No harm. A write to the new address was sent after the deploy, and so after the other |
+| Two connections draw one number | One pair in two thousand million |
+
+The rule is now that all which a primary cannot know counts as written. The beginning of a run counts as a write of everything, a write counts at each address of its bits, and a call whose offer is older than a step back of the calendar is asked for again.
+
+Going by places in memory instead of addresses was rejected. A block of registers lies scattered there, and one span for it would make two panels that write other values in a cycle refuse each other for good.
+
+All else that counts in periods was read for the same mistake:
+
+| Part | Verdict |
+|---|---|
+| Presses | **Wrong, and mended.** The longest press was counted in the description's period, which is not the one in force during a deploy. A slow task could then miss a press that was confirmed |
+| A call's time to enter a scan, and the status and metrics | The same mistake, and mended |
+| Repeats of calls, forces, MQTT commands | They go by ids, places and times |
+| Links | They carry their sender's period |
+| Streams | They go by the description's period only for their patience |
+| Captures | The page's axis took one period for all scans. It now goes by each scan's own time |

@@ -86,7 +86,7 @@ class HostBackend final : public Backend {
   HostBackend(const plant::Plant& plant, host::Host& host, deploy::Installer* installer)
       : plant_(plant), host_(host), installer_(installer) {
     for (const plant::Controller& controller : plant.controllers) {
-      if (host.loaded(controller.id) != nullptr) wiring_[controller.id] = &controller.io;
+      if (host.loaded(controller.id) != nullptr) seated_[controller.id] = &controller;
     }
   }
 
@@ -180,15 +180,14 @@ class HostBackend final : public Backend {
     for (const SeatStatus& seat : seats) {
       const bool sends = seat.role == replica::Role::primary || seat.role == replica::Role::standby;
       if (!sends || seat.activity.couplers_without_multicast == 0 ||
-          !wiring_.contains(seat.controller))
+          !seated_.contains(seat.controller))
         continue;
-      const IoMap& io = *wiring_.at(seat.controller);
+      const IoMap& io = seated_.at(seat.controller)->io;
       for (const std::size_t index : Bits(seat.activity.couplers_without_multicast & io.all())) {
         if (count++ > 0) continue;
-        const auto controller =
-            std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id);
-        example = fmt::format("{}/{} at {}", controller->name, io.couplers[index].name,
-                              format_address(io.segments[io.segment_of(index)].address));
+        example =
+            fmt::format("{}/{} at {}", seated_.at(seat.controller)->name, io.couplers[index].name,
+                        format_address(io.segments[io.segment_of(index)].address));
       }
     }
     if (count == 0) return;
@@ -200,17 +199,15 @@ class HostBackend final : public Backend {
   }
 
   void add_coupler_alarms(const SeatStatus& seat, client::HostReport& report) const {
-    if (seat.role != replica::Role::primary || !wiring_.contains(seat.controller)) return;
-    const IoMap& io = *wiring_.at(seat.controller);
+    if (seat.role != replica::Role::primary || !seated_.contains(seat.controller)) return;
+    const IoMap& io = seated_.at(seat.controller)->io;
     const auto add = [&](CouplerSet couplers, std::string_view text) {
       std::vector<std::string_view> names;
       for (const std::size_t index : Bits(couplers & io.all()))
         names.push_back(io.couplers[index].name);
       if (names.empty()) return;
-      report.alarms.push_back(fmt::format(
-          fmt::runtime(text),
-          std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id)->name,
-          fmt::join(names, ", ")));
+      report.alarms.push_back(fmt::format(fmt::runtime(text), seated_.at(seat.controller)->name,
+                                          fmt::join(names, ", ")));
     };
     add(seat.activity.mismatched_couplers,
         "the field of {} has another description of {}, so those couplers stay safe, as do later "
@@ -222,13 +219,14 @@ class HostBackend final : public Backend {
 
   [[nodiscard]] client::SeatReport explain(const SeatStatus& seat) const {
     client::SeatReport report{.status = seat, .totals = totals_of(seat.activity)};
-    if (seat.role != replica::Role::primary) return report;
     // The host may have been reshaped since this request began.
     const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(seat.controller);
-    if (loaded == nullptr || !wiring_.contains(seat.controller)) return report;
+    if (loaded == nullptr || !seated_.contains(seat.controller)) return report;
+    report.period = period_in_force(*seated_.at(seat.controller), *loaded);
+    if (seat.role != replica::Role::primary) return report;
     if (seat.fault) report.fault = loaded->program->describe(seat.fault);
     report.silent_links = st::senders_of(*loaded->program, seat.silent_feeds);
-    const IoMap& io = *wiring_.at(seat.controller);
+    const IoMap& io = seated_.at(seat.controller)->io;
     // A start must wait for one that only reads too, or it would cost that one its permit.
     const CouplerSet ready = seat.valid_couplers & ~seat.activity.reading_couplers;
     for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~ready)) {
@@ -250,7 +248,7 @@ class HostBackend final : public Backend {
   const plant::Plant& plant_;
   host::Host& host_;
   deploy::Installer* installer_;
-  std::map<std::uint32_t, const IoMap*> wiring_;
+  std::map<std::uint32_t, const plant::Controller*> seated_;
 };
 
 }  // namespace

@@ -38,6 +38,11 @@ class Backend {
   [[nodiscard]] virtual deploy::Installer* installer() const { return nullptr; }
 };
 
+/// While a deploy is under way, the description has another.
+inline Duration period_in_force(const plant::Controller& controller, const plant::Loaded& loaded) {
+  return loaded.settings ? loaded.settings->period : controller.first_period();
+}
+
 /// All must outlive the result.
 std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host,
                                     deploy::Installer* installer = nullptr);

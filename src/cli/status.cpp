@@ -121,7 +121,7 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     if (now.forces > 0) notes.push_back(fmt::format("{} forced", now.forces));
     if (now.state == client::State::undeployed) notes.emplace_back("`vplc deploy` adds it");
     if (!now.fault.empty()) notes.push_back(now.fault);
-    rows.push_back({controller.name, controller.line, format_duration(controller.period),
+    rows.push_back({controller.name, controller.line, format_duration(now.period),
                     std::string(name_of(now.state)), host_name(now.primary),
                     host_names(now.standbys, ","), std::to_string(wire::number(now.epoch)),
                     std::to_string(now.cycle), fmt::to_string(fmt::join(notes, "; "))});

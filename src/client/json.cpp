@@ -132,6 +132,7 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "maybe_locked_couplers", seat.maybe_locked_couplers);
   if (seat.stands_still) json["stands_still"] = true;
   put_totals(json, seat.totals);
+  if (seat.period != Duration()) json["period_ns"] = seat.period.count();
   if (seat.status.role == replica::Role::primary) json["edition"] = seat.status.edition;
   if (seat.status.second_standby != wire::kNoSeat)
     json["second_standby"] = seat.status.second_standby;
@@ -152,6 +153,7 @@ void to_json(Json& json, const SeatReport& seat) {
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
   take_if_present(json, "level", seat.status.level);
+  seat.period = Duration(json.value("period_ns", Duration::rep{}));
   take_if_present(json, "edition", seat.status.edition);
   take_if_present(json, "second_standby", seat.status.second_standby);
   take_if_present(json, "members", seat.status.members);
@@ -359,7 +361,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   const auto host_name = [&](std::optional<std::uint32_t> host) {
     return host ? Json(plant.hosts[*host].name) : Json();
   };
-  const double period = to_ms(controller.period);
+  const double period = to_ms(status.period);
   const auto whole_period = static_cast<std::int64_t>(period);
   Json json;
   json["name"] = controller.name;

@@ -189,6 +189,16 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   return status;
 }
 
+Duration period_of(const plant::Controller& controller, const std::vector<Witness>& witnesses,
+                   const ControllerStatus& status) {
+  Duration period = controller.period;
+  for (const Witness& each : witnesses) {
+    if (each.seat->period != Duration() && status.primary.value_or(each.host) == each.host)
+      period = each.seat->period;
+  }
+  return period;
+}
+
 void note_refusal(const plant::Controller& controller, const PlantStatus& plant,
                   ControllerStatus& status) {
   if (status.state != State::starting && status.state != State::lost) return;
@@ -433,6 +443,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   for (const plant::Controller& controller : plant.controllers) {
     const std::vector<Witness>& witnesses = by_controller[controller.id];
     ControllerStatus& seen = status.controllers.emplace_back(judge(controller, witnesses, status));
+    seen.period = period_of(controller, witnesses, seen);
     note_refusal(controller, status, seen);
     drop_departed_standbys(witnesses, status, seen);
     note_exposure(plant, controller, status.not_running, seen);

@@ -56,6 +56,8 @@ struct SeatReport {
   /// Its lane is more than kStatusTimeout behind, so all this may no longer be so.
   bool stands_still = false;
   StandIns stand_ins;
+  /// The one that it runs at, or would start with. Release 0.7.0 gives none.
+  Duration period{};
 };
 
 /// One of a host's alarms.
@@ -198,6 +200,8 @@ struct ControllerStatus {
   std::uint8_t counted_seats = 0;
   bool seats_changing = false;
   StandIns stand_ins;
+  /// The one in force. Only if no host tells it, it is the description's.
+  Duration period{};
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {
     return standbys.empty() ? std::nullopt : std::optional(standbys.front());

@@ -12,6 +12,9 @@ namespace vplc::stream {
 inline constexpr const char* kViaModbus = "modbus";
 inline constexpr const char* kViaMqtt = "mqtt";
 
+/// In replica::PanelCommand::written.
+inline constexpr std::uint32_t kFirstCoil = UINT16_MAX + 1;
+
 /// Values for one controller. All enter one scan, or none does.
 struct ExposedWrite {
   /// By which the tags were found writable.

@@ -175,6 +175,20 @@ TEST(OvertakenSetpoint, IsOneFromBeforeAnotherConnectionsThroughAnyChangeOfPrima
   }
 }
 
+TEST(OvertakenSetpoint, IsOneFromBeforeAnotherConnectionsInAnEarlierRun) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  const Connection held{plant};
+  EXPECT_TRUE(Connection{plant}.set(2));
+  stop_plant(plant);
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) plant.host(host).start();
+  plant.world.run_for(5s);
+  EXPECT_FALSE(held.set(1));
+  change_primary(plant, false);
+  EXPECT_FALSE(held.set(1));
+  EXPECT_TRUE(Connection{plant}.set(3));
+}
+
 TEST(OvertakenStart, OfAPanelIsOneFromBeforeARestart) {
   Scenario plant({.clients = 0});
   plant.world.excuse_deadlines();

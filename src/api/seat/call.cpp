@@ -104,8 +104,7 @@ client::Reply offer_id_of_seat(const Backend& backend, const plant::Plant& plant
     offer.stopped_for = now - std::min(seat.stop_marked_by, now);
   }
   offer.id = client::make_id(plant, question, seat.anchor, seat.stop_mark);
-  offer.ticket = os::now();
-  offer.clock = os::calendar_now();
+  tell_time(offer);
   return offer;
 }
 

@@ -74,7 +74,7 @@ class Finder {
     button.stops = exposed != nullptr && exposed->stop_value == std::int32_t{value} ? 1 : 0;
     request_.presses.push_back(button);
     const std::int64_t limit =
-        std::min<std::int64_t>(st::kLongestPress / visit_.controller().period, INT16_MAX);
+        std::min<std::int64_t>(st::kLongestPress / visit_.period(), INT16_MAX);
     request_.press_scans = std::max<std::int64_t>(request_.press_scans,
                                                   st::scans_to_see(visit_.program(), tag, limit));
   }

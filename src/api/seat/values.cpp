@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/backup.hpp"
+#include "api/seat/aliases.hpp"
 #include "api/seat/presses.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
@@ -106,6 +107,7 @@ void prepare_write(const SeatVisit& visit, replica::Request& request) {
           : client::assignments_in(call.value);
   request.bytes = patches_of(visit.program(), assignments);
   find_presses(visit, request);
+  request.more_regions = aliases_of(visit, request.bytes);
 }
 
 client::Reply write_tags(SeatVisit& visit) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/expiry.hpp"
+#include "api/seat/calendar_steps.hpp"
 #include "api/seat/failures.hpp"
 #include "base/number.hpp"
 #include "client/change_id.hpp"
@@ -49,7 +50,22 @@ Region place_of(const replica::Request& request) {
   return first < end ? Region{first, end - first} : Region{};
 }
 
+CalendarSteps calendar_steps;
+
+/// In this order, a pause between the two readings can only make a caller's time earlier.
+std::pair<Instant, Duration> read_clocks() {
+  const Instant now = os::now();
+  const Duration calendar = os::calendar_now();
+  calendar_steps.note(now, calendar, os::now());
+  return {now, calendar};
+}
+
 }  // namespace
+
+void tell_time(client::Reply& offer) {
+  offer.clock = read_clocks().second;
+  offer.ticket = os::now();
+}
 
 SeatVisit::SeatVisit(Backend& backend, AuditLog& audit, const plant::Plant& plant,
                      const plant::Loaded& loaded, const client::Call& call)
@@ -111,7 +127,7 @@ std::shared_ptr<host::Call> SeatVisit::new_request(Kind kind) const {
 }
 
 Instant SeatVisit::deadline() const {
-  return os::now() + kSeatPatience + 2 * controller_.period;
+  return os::now() + kSeatPatience + 2 * std::max(period(), controller_.period);
 }
 
 client::Reply SeatVisit::submit(const Request& request,
@@ -152,14 +168,15 @@ void SeatVisit::label(replica::Request& request) const {
   request.needs_no_standby = call_.needs_no_standby;
   request.place = place_of(request);
   if (request.place.size != 0) request.ticket = call_.ticket;
-  // In this order, a pause between the two readings can only make a time earlier.
-  const Instant now = os::now();
-  const Duration calendar = os::calendar_now();
+  const auto [now, calendar] = read_clocks();
   if (call_.expires) {
     request.enter_by =
-        now + controller_.period +
+        now + period() +
         (std::clamp<Duration>(*call_.expires, Duration(), calendar + 24h) - calendar);
   }
+  // The caller then compares the clocks again, and repeats it.
+  if (call_.ticket && calendar_steps.was_set_back_since(call_.ticket->drawn))
+    request.enter_by = Instant::min();
   request.panel = call_.panel;
   if (request.panel) {
     for (Instant* time : {&request.panel->opened, &request.panel->heard, &request.panel->arrived}) {

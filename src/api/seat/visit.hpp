@@ -21,6 +21,8 @@ class SeatVisit {
   [[nodiscard]] const plant::Loaded& loaded() const { return loaded_; }
   [[nodiscard]] const st::Program& program() const { return *loaded_.program; }
   [[nodiscard]] const client::Call& call() const { return call_; }
+  /// That of `loaded`. The description has another while a deploy is under way.
+  [[nodiscard]] Duration period() const { return period_in_force(controller_, loaded_); }
   /// As it was last looked at.
   [[nodiscard]] const replica::SeatStatus& seat() const { return seat_; }
   /// Once the change is done: an earlier attempt had made it, and the scan that this one entered.
@@ -71,6 +73,9 @@ class SeatVisit {
 /// How long a request may take besides its wait for the next scans. A restart spends a second on
 /// hosts that are gone.
 inline constexpr Duration kSeatPatience = std::chrono::seconds(3);
+
+/// Fills in the offer's ticket, and the calendar that the caller is to state its times by.
+void tell_time(client::Reply& offer);
 
 /// Gives the reply that message, if it is done.
 client::Reply saying(client::Reply reply, std::string message);

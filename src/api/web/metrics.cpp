@@ -66,6 +66,7 @@ struct Seat {
   /// Those that it has counted, even if it has no copy now.
   std::uint64_t trips = 0;
   bool stands_still = false;
+  Duration period{};
 };
 
 std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
@@ -81,6 +82,7 @@ std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
                      found != report.seats.end() ? found->status : replica::SeatStatus{}});
     seats.back().trips = seats.back().status.activity.trips;
     seats.back().stands_still = found != report.seats.end() && found->stands_still;
+    seats.back().period = found != report.seats.end() ? found->period : controller.period;
     const auto vacant =
         std::ranges::find(report.vacant, controller.id, &client::VacantSeat::controller);
     if (vacant != report.vacant.end()) seats.back().trips = vacant->totals.trips;
@@ -171,7 +173,7 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
     out.sample(std::ssize(seats) - std::ranges::count(seats, wire::kNoSeat), seat.labels);
   }
   out.begin("controller_period_seconds", "The period.");
-  for (const Seat& seat : primaries) out.sample(to_ms(seat.controller->period) / 1000, seat.labels);
+  for (const Seat& seat : primaries) out.sample(to_ms(seat.period) / 1000, seat.labels);
   out.begin("controller_silent_couplers", "Couplers that the primary does not hear.");
   for (const Seat& seat : primaries) {
     out.sample(count_bits(seat.controller->io.in_use() & ~seat.status.valid_couplers), seat.labels);
@@ -226,8 +228,7 @@ void add_activity(Exposition& out, const std::vector<Seat>& copies) {
               : "+Inf";
       out.sample(count, seat.labels + "," + label("le", edge), "_bucket");
     }
-    out.sample(to_ms(Duration(activity.gap_sum_ns)) / to_ms(seat.controller->period), seat.labels,
-               "_sum");
+    out.sample(to_ms(Duration(activity.gap_sum_ns)) / to_ms(seat.period), seat.labels, "_sum");
     out.sample(count, seat.labels, "_count");
   }
 }

@@ -306,6 +306,10 @@ bool Clients::gives_way(Request& request, Image& image, Instant now) {
     panels_.note_refused(*request.panel, now);
   } else {
     panels_.note_made(*request.panel, changes, now);
+    for (PanelCommand alias = *request.panel; const Region place : request.more_regions) {
+      alias.written = place;
+      panels_.note_made(alias, changes, now);
+    }
   }
   return request.missed_write;
 }

@@ -138,7 +138,7 @@ class Request {
 
   /// Read: the part of the program's image to copy into `bytes`, which must be that large.
   Region region;
-  /// Read: further parts, which are copied after it, one after another.
+  /// Read: further parts, copied after it in turn. A `panel`'s write: its values' other addresses.
   std::vector<Region> more_regions;
   std::optional<Sampling> sampling;
   /// Write: a run of wire::Patch.

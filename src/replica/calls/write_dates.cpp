@@ -10,7 +10,8 @@ void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next, Inst
   write_count_ = ledger.write_count;
   stop_.follow(ledger.stop_mark, now);
   run_.follow(stop_mark_from(ledger.run_from), now);
-  std::uint32_t written = 0;
+  // No disk keeps the panels' writes, so the beginning of a run stands for all before it.
+  std::uint32_t written = run_.mark;
   for (std::size_t place = 0; place < kPanelStops; ++place) {
     const PanelStop& stop = ledger.panel_stops[place];
     if (stop.mark != panel_stops_[place].mark && (!is_next || stop.idle == 0))

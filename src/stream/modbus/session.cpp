@@ -256,7 +256,7 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
   std::size_t writable = 0;
   for (const Slot& slot : slots) writable += slot.writable ? slot.size() : 0;
   if (writable != request.words.size()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
-  origin_.written = {request.first + (request.bits ? UINT16_MAX + 1 : 0),
+  origin_.written = {request.first + (request.bits ? kFirstCoil : 0),
                      static_cast<std::uint32_t>(request.words.size())};
   PanelWrite change(description, "modbus " + peer_, origin_);
   for (const Slot& slot : slots) {

@@ -36,6 +36,11 @@ address = "{network}20:4200"
 couplers = [{{ name = "io", outputs = 1 }}]
 [modbus_server]
 port = {port}
+[[expose]]
+tag = "line.Alarms.1"
+coil = 0
+writable = true
+stop_value = "none"
 """
 
 
@@ -132,6 +137,26 @@ class PanelWritesTest(PanelCase):
             return answer[8] == BUSY
 
         self.wait_for(overtaken, "an answer to both")
+        self.assertEqual(self.read("line", "Recipe[2]"), 2)
+
+    def test_an_older_write_of_a_bit_undoes_no_later_one_of_its_word(self):
+        held = self.link()
+        self.read("line", "Speed")
+        self.command(107, 2)
+        held.sendall(struct.pack(">HHHBBHH", 1, 0, 6, 1, 5, 0, 0))
+        self.assertEqual(held.recv(100)[7], 0x85)
+        self.assertEqual(self.read("line", "Alarms"), 2)
+
+    def test_an_older_write_undoes_none_that_was_made_in_the_last_run(self):
+        held = self.link()
+        self.run_vplc("stop", self.plant, "line")
+        self.command(1, 2)
+        self.rewrite_plant(self.plant.read_text().replace("period =", "model_seed = 2\nperiod ="))
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "line")
+        self.wait_for(lambda: self.status_of("line")["standbys"], "a standby")
+        self.assertFalse(self.is_made(held, 1))
         self.assertEqual(self.read("line", "Recipe[2]"), 2)
 
     def command(self, register, value):

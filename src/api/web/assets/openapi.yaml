@@ -842,6 +842,7 @@ components:
         locked_couplers: *texts
         maybe_locked_couplers: *texts
         stands_still: {type: boolean, description: "Its scan thread is over 0.6 s and a period behind, so the rest may no longer be so"}
+        period_ns: {type: integer, description: The period that it runs at or would start with}
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
         counted: {type: integer, description: "From the owner: a bit for each seat that counts in the controller's majorities"}
         seats_changing: {type: boolean, description: "From the owner: a seat is coming or going"}

@@ -53,7 +53,12 @@ function draw() {
         svg('path', { d: traceOf(tag, cycles, first) }), ...gaps.map((gap) => band('gap', ...gap))),
       html('a', { href: linkWith({ plot: others.join(';') || ';', pick: '' }), 'aria-label': `Take ${tag.name} off the plot` }, '×'));
   }));
-  const since = (cycle) => `${cycle > table.cycle ? '+' : ''}${number(((cycle - table.cycle) * table.period_ms) / 1000)} s`;
+  // A deploy may have changed the period within it.
+  const timeOf = (cycle) => {
+    const at = Math.max(0, cycles.findLastIndex((each) => each <= cycle));
+    return Math.round((table.times_us[at] - table.times_us[0]) / 1000) + (cycle - cycles[at]) * table.period_ms;
+  };
+  const since = (cycle) => `${cycle > table.cycle ? '+' : ''}${number((timeOf(cycle) - timeOf(table.cycle)) / 1000)} s`;
   const away = Math.abs(cycles[row] - table.cycle);
   write(byId('plot-first'), since(first));
   write(byId('plot-last'), since(first + scans - 1));
