@@ -55,7 +55,8 @@ class CompiledProgram final : public Program {
     std::vector<Tag> tags = list_tags(*module_);
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
     join_twins(image_);
-    Layout layout = describe_layout(*module_, tags, of_blocks, twins_, writes, plan_.scratch);
+    Layout layout =
+        describe_layout(*module_, tags, of_blocks, twins_, writes, plan_.scratch, options.period);
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     separate_names(tags);

@@ -22,7 +22,9 @@ using testing::IsEmpty;
 /// Two programs from one source, in which each difference is written `<<old|new>>`.
 struct Edit {
   explicit Edit(const std::string& source, const CompileOptions& options = {})
-      : before(side(source, "$1"), options), after(side(source, "$2"), options) {}
+      : Edit(source, options, options) {}
+  Edit(const std::string& source, const CompileOptions& old_options, const CompileOptions& options)
+      : before(side(source, "$1"), old_options), after(side(source, "$2"), options) {}
 
   static std::string side(const std::string& source, const char* choice) {
     return std::regex_replace(source, std::regex(R"(<<([^|]*)\|(.*?)>>(?!>))"), choice);
@@ -586,7 +588,7 @@ TEST(ChangedTask, MovesNoOther) {
 }
 
 /// From a task's last run before the change to its first after it, if it comes after `scans`.
-int gap_of(Edit edit, const char* count, int scans) {
+int gap_of(Edit edit, const char* count, int scans, int old_period = 1, int period = 1) {
   int gap = 0;
   for (; scans > 0; --scans) {
     const std::string runs = edit.before.get(count);
@@ -594,7 +596,9 @@ int gap_of(Edit edit, const char* count, int scans) {
     gap = runs == edit.before.get(count) ? gap + 1 : 0;
   }
   edit.deploy();
-  for (const std::string runs = edit.after.get(count); runs == edit.after.get(count); ++gap)
+  // The scan of the change is due by the old period.
+  gap = (gap + 1) * old_period - period;
+  for (const std::string runs = edit.after.get(count); runs == edit.after.get(count); gap += period)
     edit.after.scan();
   return gap;
 }
@@ -630,6 +634,38 @@ TEST(ChangedTask, WaitsLongerThanEitherIntervalOnlyAsLongAsThePlanSays) {
     std::erase_if(said,
                   [](const std::string& risk) { return !risk.starts_with("the task of P "); });
     EXPECT_EQ(said, risks);
+  }
+}
+
+TEST(NewPeriod, KeepsASlowTaskWaitingNoLongerThanItsIntervalOrThePlanSays) {
+  using std::chrono::milliseconds;
+  constexpr int kInterval = 600;
+  const std::string three = "PROGRAM Q WITH U : Main; PROGRAM R WITH V : Main;";
+  for (const auto& [from, to, others] : std::vector<std::tuple<int, int, std::string>>{
+           {200, 40, ""}, {40, 200, ""}, {100, 10, three}, {30, 100, three}}) {
+    Edit edit(program_of("n : INT;", "n := n + 1;") +
+                  " CONFIGURATION C TASK T(INTERVAL := T#600ms); TASK U(INTERVAL := T#600ms); TASK "
+                  "V(INTERVAL := T#600ms); PROGRAM Quick : Main; PROGRAM P WITH T : Main; " +
+                  others + " END_CONFIGURATION",
+              {.period = milliseconds(from)}, {.period = milliseconds(to)});
+    const std::vector<std::string> said = Edit(edit).deploy();
+    if (others.empty()) {
+      EXPECT_THAT(said, IsEmpty());
+    }
+    for (const std::string task : {"P", "Q", "R"}) {
+      if (others.empty() && task != "P") continue;
+      int longest = 0;
+      for (int scans = kInterval / from; scans < 3 * kInterval / from; ++scans)
+        longest = std::max(longest, gap_of(edit, (task + ".n").c_str(), scans, from, to));
+      int allowed = kInterval;
+      for (const std::string& risk : said) {
+        const std::string start = "the task of " + task + " may once wait up to ";
+        if (risk.starts_with(start)) allowed = std::stoi(risk.substr(start.size()));
+      }
+      EXPECT_LE(longest, allowed) << task << " from " << from;
+      EXPECT_GT(longest, allowed - to) << task << " from " << from;
+      EXPECT_LT(allowed, kInterval + 3 * std::max(from, to));
+    }
   }
 }
 

@@ -186,7 +186,7 @@ json place_of(const Tag& tag) {
 
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
                        const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
-                       const OutsideWrites& writes, std::uint32_t scratch) {
+                       const OutsideWrites& writes, std::uint32_t scratch, Duration period) {
   // Only where it matters, since the layout is part of a program's id.
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
@@ -211,7 +211,10 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
     declared["temporaries"] = std::move(temporaries);
   if (!module.loose_indexes.empty()) declared["loose_indexes"] = module.loose_indexes;
   if (!module.lasting_in_outs.empty()) declared["lasting_in_outs"] = module.lasting_in_outs;
-  if (!module.rhythms.empty()) declared["rhythms"] = module.rhythms;
+  if (!module.rhythms.empty()) {
+    declared["rhythms"] = module.rhythms;
+    declared["period_ns"] = period.count();
+  }
   if (!module.action_variables.empty()) declared["action_variables"] = module.action_variables;
   if (!module.action_steps.empty()) declared["action_steps"] = module.action_steps;
   declared["paths"] = declared["wires"] = declared["blocks"] = json::array();

@@ -21,6 +21,6 @@ struct Layout {
 /// on.
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
                        const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
-                       const OutsideWrites& writes, std::uint32_t scratch);
+                       const OutsideWrites& writes, std::uint32_t scratch, Duration period);
 
 }  // namespace vplc::st

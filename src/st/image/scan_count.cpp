@@ -69,11 +69,42 @@ void warn_of_gaps(const Rhythms& before, const Rhythms& after, CarryPlan& plan) 
   }
 }
 
+/// With another period, the count goes by the time that it stands for. A task's phase is some
+/// scans, so that time is put back by as much as any task would come earlier, and none is skipped.
+void carry_by_time(Rhythms before, std::uint64_t old_period, Rhythms after, std::uint64_t period,
+                   CarryPlan& plan) {
+  for (auto& [name, rhythm] : before)
+    rhythm = {rhythm.first * old_period, rhythm.second * old_period};
+  std::uint64_t lag = 0;
+  for (auto& [name, rhythm] : after) {
+    rhythm = {rhythm.first * period, rhythm.second * period};
+    if (before.contains(name) && before.at(name).second > rhythm.second)
+      lag = std::max(lag, before.at(name).second - rhythm.second);
+  }
+  for (const auto& [name, rhythm] : after) {
+    if (!before.contains(name)) continue;
+    const std::uint64_t gap = longest_gap(before.at(name), {rhythm.first, rhythm.second + lag});
+    if (gap <= std::max(before.at(name).first, rhythm.first)) continue;
+    plan.warn(fmt::format("the task of {} may once wait up to {} between two runs", name,
+                          format_duration(Duration(gap))));
+  }
+  plan.convert(kScanCount, kScanCount, [=](ByteView old, ByteSpan now) {
+    const Type& type = elementary("ULINT");
+    const std::uint64_t time = static_cast<std::uint64_t>(load(type, old).integer) * old_period;
+    store(type, {(time - std::min(time, lag) + period - 1) / period}, now);
+    return true;
+  });
+}
+
 }  // namespace
 
 void carry_scan_count(const nlohmann::json& from, const nlohmann::json& to, CarryPlan& plan) {
   const Rhythms before = from.value("/declared/rhythms"_json_pointer, Rhythms());
   const Rhythms after = to.value("/declared/rhythms"_json_pointer, Rhythms());
+  const std::uint64_t old_period = from.value("/declared/period_ns"_json_pointer, std::uint64_t{});
+  const std::uint64_t period = to.value("/declared/period_ns"_json_pointer, std::uint64_t{});
+  if (old_period != 0 && period != 0 && old_period != period)
+    return carry_by_time(before, old_period, after, period, plan);
   if (before == after) return plan.copy(kScanCount, kScanCount.offset);
   warn_of_gaps(before, after, plan);
   plan.convert(kScanCount, kScanCount, [=](ByteView old, ByteSpan now) {
