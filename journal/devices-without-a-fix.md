@@ -81,5 +81,5 @@ Another model tester checked them by reading.
 |---|---|
 | The primary dies | It holds |
 | It moves since the device is silent | It holds if the write's acknowledgement is lost too. Otherwise a successor that read the outputs back could tell the histories apart, on a device that allows that |
-| It is drained | It is a fix only for writes that are held for under eight periods and 2 s. At periods over a third of a second the handover goes ahead before the default `watchdog` has run out, so an old write can still follow a new one with no trip |
+| It is drained | It is a fix only for writes that are held for under eight periods and 2 s. At periods over a third of a second the handover goes ahead before the default `watchdog` has run out, so an old write can still follow a new one with no trip. **Since then** a drain waits for eight periods at any period, and only a host that stops with no drain keeps the 2 s |
 | A pulse during a death | **It is still no proof for the devices that it names.** An adapter with unicast inputs may take an input-only connection from the standby. A standby that reads only while it gets scans would feed a watchdog for about a period too long, and no more. The proof holds for a device that serves one reader |

@@ -541,7 +541,7 @@ bool Devices::may_hand_over(Instant now) {
     fetch(number);
     rests = rests && seen_[number].report->rests_in == scan_.cycle;
   }
-  if (rests || !handover_.waits(orders_, now)) return true;
+  if (rests || !handover_.waits(orders_, is_stopping(context_.services.presence), now)) return true;
   if (!std::exchange(orders_.is_last, true)) port_->order(orders_);
   return false;
 }
