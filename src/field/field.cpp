@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/coupler_identity.hpp"
 #include "os/log.hpp"
 #include "plant/keys/keys.hpp"
 
@@ -106,6 +107,25 @@ bool Field::Served::stays_as(const plant::Plant& plant, const plant::Controller&
   return build == hash_of_build(plant, controller) && extends(controller.io, io);
 }
 
+void Field::adopt_first_settings(const plant::Plant& plant) {
+  for (const plant::Controller& controller : plant.controllers) {
+    const auto found = served_.find(controller.id);
+    if (found == served_.end() || found->second.stays_as(plant, controller)) continue;
+    Served& served = found->second;
+    IoMap io = served.io;
+    const IoMap built = as_built(controller.io);
+    for (const std::size_t number : Bits(io.all() & built.all()))
+      put_settings(io, number, settings_of(built, number));
+    if (!served.bank->has_driven(controller.id) || plant.fields[controller.field].name != name_ ||
+        served.model.kind != controller.model.kind || served.model.seed != controller.model.seed ||
+        !extends(built, io) ||
+        numbering_of(served.io, served.period) != numbering_of(controller.io, controller.period))
+      continue;
+    served.build = hash_of_build(plant, controller);
+    served.io = std::move(io);
+  }
+}
+
 void Field::require_primaries_at(const plant::Plant& plant, std::uint64_t revision) {
   for (const auto& [id, served] : served_) {
     const Told told = served.bank->told(id);
@@ -128,6 +148,7 @@ void Field::require_primaries_at(const plant::Plant& plant, std::uint64_t revisi
 }
 
 void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines released) {
+  if (position_.revision == 0 && revision != 0) adopt_first_settings(plant);
   if (revision != position_.revision) require_primaries_at(plant, revision);
   if (std::exchange(position_.revision, revision) != revision) confirmed_at_ = os::now();
   position_.released = std::move(released);
@@ -251,8 +272,9 @@ std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& opti
       continue;
     }
     part.controllers.push_back(controller);
-    arriving[controller.id] = {controller.name, hosts_of(plant, controller),
-                               hash_of_build(plant, controller), controller.io};
+    arriving[controller.id] = {
+        controller.name, hosts_of(plant, controller), hash_of_build(plant, controller),
+        controller.io,   controller.period,           controller.model};
   }
   const std::size_t sockets = plant.networks.are_two() ? 2 * segments : segments;
   allow_sockets(sockets);

@@ -81,12 +81,18 @@ class Field {
     /// A hash of the controller's lasting build.
     std::size_t build = 0;
     IoMap io;
+    /// Those that it was built with.
+    Duration period{};
+    plant::ModelChoice model;
     Bank* bank = nullptr;
 
     [[nodiscard]] bool stays_as(const plant::Plant& plant,
                                 const plant::Controller& controller) const;
   };
 
+  /// Before the first revision it goes by a file, whose settings may not be those that the hosts
+  /// began with. Couplers that a primary drives all the same take up the revision's history.
+  void adopt_first_settings(const plant::Plant& plant);
   /// A host whose copy runs takes no revision that ends its couplers, so the field takes none.
   void require_primaries_at(const plant::Plant& plant, std::uint64_t revision);
   /// Notes it in `awaited_`, if so.
