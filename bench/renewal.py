@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Grows a plant from 3 hosts to 12, replaces each of them, and shrinks it to 3, under random kills.
+"""Grows a plant from 3 hosts to 12, replaces each, changes all periods, and shrinks it to 3.
 
+Hosts are killed at random all the while, and so are some of the deploys that change periods.
 The plant runs the reference load, scaled down, and is recorded and checked as in a drill. A client
 writes to every controller meanwhile. Exit status 1 if a coupler tripped, a run ended, a confirmed
 write was lost, or any other promise broke.
@@ -22,6 +23,9 @@ from typing import Any
 
 BUILD = Path(__file__).resolve().parent.parent / "build"
 HOST_TABLE = re.compile(r'\[\[host\]\]\nname = "(\w+)"\n(?:.+\n)+\n')
+PERIOD = re.compile(r'(?m)^period = "(\d+)ms"$')
+# Of a controller's first period.
+PERIOD_FACTORS = (0.5, 1, 2.5)
 FEWEST_HOSTS = 3
 PATIENCE_SECONDS = 120
 # A resume adds so much to an epoch at least.
@@ -46,6 +50,7 @@ class Site:
         )
         # Stock devices come pinned to three hosts.
         self.whole = re.sub(r"(?m)^hosts = .*\n", "", self.plant.read_text(encoding="utf-8"))
+        self.first_periods = [int(each) for each in PERIOD.findall(self.whole)]
         self.unused = HOST_TABLE.findall(self.whole)
         self.fields = re.findall(r'\[\[field\]\]\nname = "(\w+)"', self.whole)
         self.hosts: list[str] = []
@@ -147,6 +152,30 @@ class Site:
                 self.targets.add(self.hosts[-1])
                 self.wait_until_whole()
 
+    def draw_periods(self, chance: random.Random) -> list[int]:
+        periods = [round(each * chance.choice(PERIOD_FACTORS)) for each in self.first_periods]
+        left = iter(periods)
+        self.whole = PERIOD.sub(lambda _: f'period = "{next(left)}ms"', self.whole)
+        self.describe()
+        return periods
+
+    def finish_with(self, periods: list[int]) -> None:
+        self.insist("deploy")
+        with self.lock:
+            self.wait_until_whole()
+            found = [each["period_ms"] for each in self.status()["controllers"]]
+        if found != periods:
+            raise Failure(f"the periods are {found}, and {periods} were deployed")
+
+    def change_periods(self, chance: random.Random) -> None:
+        """Half of the deploys are killed, and given again."""
+        periods = self.draw_periods(chance)
+        if chance.random() < 0.5:
+            self.start("deploy", "deploy")
+            time.sleep(chance.uniform(0, 2))
+            self.end(["deploy"], signal.SIGKILL)
+        self.finish_with(periods)
+
 
 class Load:
     """The killer and the writer, each on a thread."""
@@ -203,16 +232,22 @@ def live_through(site: Site, options: argparse.Namespace) -> list[str]:
     for thread in load.threads:
         thread.start()
 
+    def tell(what: str) -> None:
+        print(f"{time.monotonic() - began:4.0f} s: {what}, {load.kills} kills, "
+              f"{load.writes} writes", flush=True)
+
     def change(old: str | None, adds: bool) -> None:
         site.change(old, adds)
-        print(f"{time.monotonic() - began:4.0f} s: {len(site.hosts)} hosts, {load.kills} kills, "
-              f"{load.writes} writes", flush=True)
+        tell(f"{len(site.hosts)} hosts")
 
     try:
         while len(site.hosts) < options.hosts:
             change(None, True)
         for host in list(site.hosts):
             change(host, True)
+        for _ in range(options.periods):
+            site.change_periods(load.random)
+            tell("new periods")
         while len(site.hosts) > FEWEST_HOSTS:
             change(load.random.choice(site.hosts), False)
     finally:
@@ -244,6 +279,7 @@ def judge(site: Site) -> list[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=12, help="how many it grows to")
+    parser.add_argument("--periods", type=int, default=10, help="how often all periods change")
     parser.add_argument("--controllers", default="40ms=6,100ms=6", help="as for vplc generate")
     parser.add_argument("--io", default="couplers", help="as for vplc generate")
     parser.add_argument("--interlocks", action="store_true", help="as for vplc generate")

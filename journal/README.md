@@ -24,6 +24,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
 | | A primary changes its members, one at a time | [Members](members.md) |
 | | A period, like every setting, is part of an edition, and a run is known by its first | [Live settings](live-settings.md) |
+| | A receiver waits for its new links, and a sender keeps its offers | [Live links](live-links.md) |
 | | Hosts amend the seats of a controller whose host is gone | [Healing](healing.md) |
 | Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [the cyclic path](cyclic-path.md), [what has no fix](devices-without-a-fix.md) |
 | | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |

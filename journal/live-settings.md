@@ -39,3 +39,33 @@ A first idea was to count the former period down by scans. Scans that are late r
 - **Drives.** Outputs leave half a period after their scan, so from 20 to 5 ms the setpoints come 7.5 ms sooner from then on. For the rotary filler's starwheels that is a step of 4,900 counts, and their simulated drives allow 4,096.
   A model tester saw the filler fault in both tries, and in one of two from 10 to 20 ms. The model also keeps its first period, as a real drive keeps its cycle time. So the deploy refuses. Spreading the shift over many scans was not tried.
 - **`field` and `model`** restart the couplers, which go safe in any case.
+
+## No choice by state
+
+At first a halted controller got a new run for its new settings, as in 0.7.0, and so the thread of its period. That choice went into the revision, but the state that it rested on did not last.
+An operator's start during the deploy, or a takeover that ended after a network cut, left a revision that rebuilt a running controller. Its hosts refused it until someone stopped the line. With the field frozen and the primary killed, that happened in the first try.
+
+| Option | Result |
+|---|---|
+| Refuse a start once a host knows of such a revision | A start can still come between the deploy's last look and its record |
+| Record another revision that takes the rebuild back | Needs the command to live, and hosts with no copy have already rebuilt |
+| A new run only if the period changes by much | The same race, for fewer deploys |
+| **A controller that can change as it runs always does** | Chosen. It keeps its variables too. The thread is had on request, with `--rebalance` |
+
+A new run is left for what could not change while it runs, and for `--stopped`. Those are now refused too while a copy may go on by itself.
+
+## Standbys
+
+`standbys` to or from 0 needed a stop only because it was part of a run's identity. Members already went from any number to any other. The identity now goes by the seats that the controller was founded with, which each layout has.
+
+`field`, `model` and an adapter's interval keep their stop. Another field has other sockets, another model is another machine, and an adapter drops its outputs with its connection. Outputs go safe in each case, and with no stop the machine would then start again unasked.
+
+## Drills
+
+Both ran on four CPUs of a machine that was compiling, with controllers at 50 to 500 ms. Each seed was run once.
+
+| Drill | Result |
+|---|---|
+| `bench/broken_deploys.py`, seeds 1 to 3. Each deploy changes periods, and meets a kill, a freeze, a cut, or an operator's stop and start | All 120 deploys finished with no new run. Two exited with 1 while all datagrams were cut, and ten were killed, and each finished when it was repeated |
+| The same before this change | Each seed ended within seven deploys, with a controller lost that an operator had stopped for a moment |
+| `bench/renewal.py`: 3 hosts to 12, all replaced, ten changes of period, and back to 3 | 45 kills, 355 confirmed writes and 79 changes in 154 s. No trip, lost write or new run, and the longest gap was 1.20 periods |

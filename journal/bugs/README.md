@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 79
+## Open: 72
 
 ### Access
 
@@ -21,16 +21,11 @@
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
-- [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
-- [A field that starts on an edited period trips when that is deployed](field-starts-on-an-edited-period.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
-- [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
-- [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
-- [A start during a change of period holds up the whole deploy](start-during-a-change-of-period.md)
 
 ### Devices and fields
 
@@ -62,7 +57,6 @@
 - [A receiver comes back late after an outage](receiver-returns-late.md)
 - [A ring passes on a value that no scan had](ring-passes-on-a-rehearsed-value.md)
 - [Slow lanes get a fifth of the link](slow-lanes-get-a-fifth-of-the-link.md)
-- [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 
 ### Starts and disks
 
@@ -80,7 +74,6 @@
 
 - [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
-- [The status shows the period of the local file](status-shows-the-files-period.md)
 
 ### Takeovers
 
@@ -129,7 +122,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 743
+## Closed: 751
 
 ### Access
 
@@ -223,6 +216,7 @@
 - [A retained command was carried out](n98-retained-command.md)
 - [Over 32 subscribers starved](n99-over-32-subscribers-starve.md)
 - [A new global takes a panel's stop](new-global-takes-a-short-name.md)
+- [A panel's older write replaces a later one after a new run, or at another address](new-run-forgets-panels-writes.md)
 - [A tag that had just been born refused MQTT commands](newborn-tag-refuses-commands.md)
 - [A tag leads to the member of a structure that is named like its PROGRAM](one-name-for-two-variables.md)
 - [A crashed client's subscriptions locked out all others](opcua-crashed-client-keeps-subscriptions.md)
@@ -299,6 +293,7 @@
 - [A deployed program runs under a new meaning after an upgrade](changed-meaning-runs-unasked.md)
 - [The deployers' clocks chose between revisions](clocks-choose-between-revisions.md)
 - [Commands on an operator's PC went by its old description](commands-go-by-an-old-description.md)
+- [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
 - [Three conversions kept or lost too much](conversions-keep-or-lose-digits.md)
 - [Copies of the revisions passed for a shared folder](copies-pass-for-a-shared-folder.md)
 - [Couplers got each other's outputs after a change](couplers-change-places.md)
@@ -317,6 +312,7 @@
 - [A stopped deploy that lowered the number of seats let an old run start unasked](fewer-seats-start-old-run.md)
 - [A field gains two threads for each deploy that adds a controller](field-gains-threads.md)
 - [A field ignored revisions that were numbered afresh](field-ignores-renumbered-revisions.md)
+- [A field that starts on an edited period trips when that is deployed](field-starts-on-an-edited-period.md)
 - [A field takes a revision that the hosts refuse](field-takes-a-refused-revision.md)
 - [A hyphen in a file's name spoils tags and the backup](file-name-spoils-a-tag.md)
 - [A variable that gets its first address overwrites a retained one](first-address-covers-a-retained-value.md)
@@ -371,11 +367,13 @@
 - [A fault named a line of the old revision](n77-fault-names-old-line.md)
 - [Writes landed on a tag that a deploy had withdrawn](n92-write-to-withdrawn-tag.md)
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
+- [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
 - [Going back to files started the first day's program](old-files-replace-a-deployed-program.md)
 - [A revision that was put back ran again](old-revision-is-put-back.md)
+- [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
 - [An OPC UA write can pass after a deploy has forbidden it](opcua-write-after-writable-is-gone.md)
 - [A machine with an old description said that the whole plant was well](outdated-desk-overlooks-a-controller.md)
 - [A host gave up a controller's only seat on the word of an outdated peer](outdated-peer-costs-a-seat.md)
@@ -425,6 +423,7 @@
 - [A shortage of threads ended or hung hosts](shortage-of-threads-ends-hosts.md)
 - [A silent name server held up `vplc stop` for 80 s](silent-name-server-delays-stop.md)
 - [A slow etcd kept a host from ever taking named tokens](slow-etcd-starves-named-tokens.md)
+- [A start during a change of period holds up the whole deploy](start-during-a-change-of-period.md)
 - [`vplc stop` brought back an old program](stop-brings-back-an-old-program.md)
 - [A stop waited for etcd, or was refused beside many writes](stop-is-held-up-or-refused.md)
 - [A controller with no running copy cannot be stopped](stop-of-a-lost-controller.md)
@@ -681,6 +680,7 @@
 - [A ring started, halted and started again](ring-starts-twice.md)
 - [Takeover resends whole links](takeover-resends-whole-links.md)
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
+- [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 - [A wired output member hid values of the variables within it](wired-output-hides-its-variables.md)
 
 ### Starts and disks
@@ -830,6 +830,7 @@
 - [One stale moment froze the time stamps](stale-moment-freezes-times.md)
 - [The status called a running controller `starting`](starting-while-it-runs.md)
 - [A status can lag behind the outputs, or run ahead of them](status-lags-or-leads.md)
+- [The status shows the period of the local file](status-shows-the-files-period.md)
 - [After a clock was ahead, the page showed no trips](trips-hidden-after-a-fast-clock.md)
 - [What changed takes 800 mb](what-changed-takes-800-mb.md)
 

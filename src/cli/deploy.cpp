@@ -40,7 +40,7 @@ const Registration kDeploy({
          "This field is switched off, so its devices may go to another; may be repeated"},
         {"--keep-seats", &options.keep_seats, "Move no running controller to a host that is added"},
         {"--rebalance", &options.rebalance,
-         "Move running controllers to every host that lacks its share"},
+         "Give each host its share, and each stopped controller its period's thread"},
         {"--rollback", &options.rollback,
          "Go back to the revision before the newest, not to the files"},
         {"--undo", &options.undo,

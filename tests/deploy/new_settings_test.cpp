@@ -40,6 +40,7 @@ class NewSettings : public testing::Test {
     plant::Plant next = read_beside(plant_, text, plant::every_controller);
     next.level = level;
     Cabinets cabinets;
+    cabinets.new_threads = new_threads_;
     if (is_stopped) cabinets.halted = {"line"};
     Reshaping change = reshape(plant_, placements_, next, {}, cabinets);
     placements_ = change.placements;
@@ -59,6 +60,7 @@ class NewSettings : public testing::Test {
 
   const plant::Controller& line() const { return plant_.controllers[0]; }
 
+  bool new_threads_ = false;
   plant::Plant plant_;
   std::map<std::string, Placement> placements_;
 };
@@ -112,6 +114,24 @@ TEST_F(NewSettings, AStoppedControllerBeginsANewRunOnlyIfTheyChange) {
     EXPECT_THAT(change_to(describe(keys), true).rebuilt, ElementsAre("line"));
     EXPECT_FALSE(line().io.settings);
   }
+}
+
+TEST_F(NewSettings, AStoppedControllerGetsTheThreadsOfItsPeriodOnRequest) {
+  const std::string fast =
+      std::string(kSegment) + "[[controller]]\nname = 'fast'\nprogram = 'x.st'\nperiod = '2ms'\n";
+  plant_ =
+      plant::load_text("plant.toml", describe("period = '100ms'", fast), plant::every_controller);
+  for (const plant::Controller& each : plant_.controllers)
+    placements_[each.name] = placement_of(plant_, each);
+  const std::string quicker = describe("period = '2ms'", fast);
+  change_to(quicker);
+  EXPECT_EQ(line().period_class, 1);
+  EXPECT_EQ(change_to(quicker, true).text, "");
+  new_threads_ = true;
+  EXPECT_EQ(change_to(quicker).text, "");
+  EXPECT_THAT(change_to(quicker, true).rebuilt, ElementsAre("line"));
+  EXPECT_EQ(line().period_class, 0);
+  EXPECT_EQ(change_to(quicker, true).text, "");
 }
 
 TEST_F(NewSettings, NoneChangesLiveBeforeTheCommitOfAnUpgrade) {

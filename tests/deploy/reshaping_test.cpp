@@ -97,7 +97,7 @@ TEST_F(Reshape, NewControllersAndHostsMoveNothingElse) {
               shape_of(before, before.controllers[index]));
     EXPECT_EQ(plant_.controllers[index].phase, before.controllers[index].phase);
   }
-  for (const std::string& name : change.added) EXPECT_EQ(placements_.at(name).seats[0], "k");
+  for (const std::string& name : change.added) EXPECT_EQ(placements_.at(name).preferred()[0], "k");
 }
 
 TEST_F(Reshape, ARemovedHostHasOneSuccessorAndNoOtherHostChanges) {

@@ -4,7 +4,6 @@ import shutil
 import time
 
 from deploy import test_lost_lines
-from deploy.test_two_folders import TwoFoldersCase
 from known_bug import known_bug
 
 
@@ -23,22 +22,6 @@ class FolderTest(test_lost_lines.VersionCase):
         classes = [self.revisions()[-1]["placements"][name]["period_class"] for name in self.lines]
         with known_bug("added-controller-shares-a-slow-lane", "0 not greater than 0"):
             self.assertGreater(*classes)
-
-    def test_a_controller_that_comes_with_a_new_host_starts(self):
-        self.start_apart()
-        self.hosts["d"] = 4
-        self.lines["new"] = {"port": 2, "hosts": list("abd")}
-        self.deploy()
-        self.installed += (self.folder / "d",)  # `vplc setup --replace` does not format.
-        self.start("host", self.plant, "d")
-
-        def state():
-            return self.status()["controllers"]["new"]["state"]
-
-        self.wait_for_hosts()
-        self.wait_for(lambda: state() in ("lost", "protected"), "a verdict")
-        with known_bug("controller-of-a-new-host-does-not-start", "unexpectedly None"):
-            self.assertIsNotNone(self.status()["controllers"]["new"]["primary"])
 
     def test_an_old_data_folder_catches_up_after_lost_revisions(self):
         self.deploy("--stopped")
@@ -63,15 +46,3 @@ class FolderTest(test_lost_lines.VersionCase):
         time.sleep(test_lost_lines.SECONDS_TO_FOLLOW)
         with known_bug("old-folder-refuses-a-new-line", "loses its seat on c"):
             self.assert_no_alarm_comes("a", "does not follow")
-
-
-class FirstRevisionTest(TwoFoldersCase):
-    options = ()
-
-    def test_an_older_copy_does_not_undo_what_the_hosts_started_with(self):
-        self.edit(self.anna / "cap.st", "101", "50")
-        self.up()
-        self.deploy(self.anna)
-        trial = self.run_vplc("deploy", self.ben / "plant.toml", "--dry-run", statuses=(0, 1))
-        with known_bug("older-copy-undoes-a-first-revision", "would undo newer changes"):
-            self.assertIn("would undo newer changes", trial.stderr)

@@ -326,6 +326,22 @@ TEST(Members, StockDevicesOutliveAnyOneDeathAtAnyStep) {
   }
 }
 
+TEST(Members, StockDevicesGoToOneHostAndBack) {
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    StockSite site(seed);
+    World& world = site.line.world;
+    ASSERT_TRUE(site.reseater->move_to({static_cast<std::uint32_t>(seed % 4)}));
+    world.run_for(1s);
+    ASSERT_TRUE(site.reseater->move_to({0, 1, 2, 3}));
+    world.run_for(1s);
+    world.host(world.primary(0).value()).crash();
+    world.run_for(1s);
+    EXPECT_LE(site.line.longest_gap(), 3);
+    EXPECT_EQ(site.line.motor_starts(), 1);
+  }
+}
+
 TEST(Members, ASpareProtectsStockDevicesAfterADeath) {
   for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);

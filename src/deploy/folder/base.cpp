@@ -117,8 +117,7 @@ Base closest_to(const Snapshot& own, const Past& past, bool is_in_doubt) {
     const std::size_t lines = distance(each, own);
     const bool is_same = differences(each, own).empty();
     const bool goes_on = !is_same && !is_no_news(revision, past.local());
-    // No deploy is undone by files that differ from those which the hosts started with.
-    may_be_older = goes_on && lines <= least && (revision.number > 1 || revision.folders);
+    may_be_older = goes_on && lines <= least;
     if (lines <= least) base = {std::move(each), {}, true};
     least = std::min(least, lines);
     return goes_on;
@@ -234,6 +233,13 @@ void note_base(const plant::Plant& local, const std::optional<Base>& base) {
   if (!base) return;
   fs::remove(in_cache(local, "attempt"));
   fs::remove(in_cache(local, "shown"));
+}
+
+void note_first_base(const plant::Plant& local, const plant::Plant& running,
+                     const Revision& first) try {
+  note_base(local, Base{snapshot_of(running, first)});
+} catch (const std::runtime_error&) {
+  // The next deploy from there then asks for a pull.
 }
 
 void note_attempt(const plant::Plant& local, const Base& base) {

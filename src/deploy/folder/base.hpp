@@ -35,5 +35,8 @@ void note_attempt(const plant::Plant& local, const Base& base);
 /// For a pull that leaves files to the user, who settles them against that revision and no later.
 void note_shown(const plant::Plant& local, const Snapshot& running);
 std::optional<Base> last_shown(const Past& past);
+/// The folder that records what the hosts started with counts as based on that, whatever it has
+/// edited since. Any other must show it. Never throws.
+void note_first_base(const plant::Plant& local, const plant::Plant& running, const Revision& first);
 
 }  // namespace vplc::deploy

@@ -84,16 +84,6 @@ Rewiring rewire_with_settings(const plant::Controller& running,
   return rewiring;
 }
 
-std::set<std::string> halted_in(const plant::Plant& plant, const client::PlantStatus& status) {
-  std::set<std::string> names;
-  for (const std::uint32_t index : plant.all_controllers()) {
-    const client::ControllerStatus& seen = status.controllers[index];
-    if (seen.halts.need_operator() || (!seen.primary && seen.state != client::State::degraded))
-      names.insert(plant.controllers[index].name);
-  }
-  return names;
-}
-
 bool changes_a_coupler(const IoMap& from, const IoMap& to) {
   for (const std::size_t number : Bits(from.all() & to.all())) {
     if (settings_of(from, number) != settings_of(to, number)) return true;

@@ -1,7 +1,6 @@
 // How a running controller takes the Settings of a new description.
 #pragma once
 
-#include "client/status.hpp"
 #include "deploy/plan/rewiring.hpp"
 
 namespace vplc::deploy {
@@ -9,9 +8,6 @@ namespace vplc::deploy {
 /// As `rewire`, but a coupler stays the same one whatever its CouplerSettings. The map has the
 /// history of the settings once any has changed, and the text has a line for each that does now.
 Rewiring rewire_with_settings(const plant::Controller& running, const plant::Controller& described);
-
-/// Those that are stopped, faulted or lost, or that no host is seen to run.
-std::set<std::string> halted_in(const plant::Plant& plant, const client::PlantStatus& status);
 
 /// Whether the two maps of one run differ in a setting of a coupler that both have.
 bool changes_a_coupler(const IoMap& from, const IoMap& to);

@@ -26,6 +26,12 @@ class Objections {
       lines.insert(name + " only waits, and may go on by itself. Stop it first, with `vplc stop`");
     } else if (seen.primary || seen.state == client::State::degraded) {
       lines.insert(name + " is running. Stop it first, with `vplc stop`");
+    } else if (!seen.stranded.empty()) {
+      lines.insert(
+          fmt::format("{} has a copy on {} that may go on by itself. Mend the network, or `vplc "
+                      "resume` it, and "
+                      "then stop it",
+                      name, plant_.hosts[seen.stranded.front()].name));
     } else {
       require_hosts_of(name);  // It may be running on one that does not answer.
     }
@@ -36,9 +42,9 @@ class Objections {
     if (seen.halts.need_operator() || seen.state == client::State::lost) return;
     lines.insert(fmt::format(
         "{} would run on an old value, and not know it, while the link {} changes. Stop it first. "
-        "Or give the link `valid`, `substitute` or `hold_inputs`, both before and after the "
-        "change. "
-        "To hold a new variable, it needs `initial` too",
+        "Or add and remove links in deploys of their own, while their senders run. Or give the "
+        "link `valid`, `substitute` or `hold_inputs`, both before and after the change. To hold a "
+        "new variable, it needs `initial` too",
         receiver, link));
   }
 
@@ -49,6 +55,18 @@ class Objections {
     lines.insert(next.name +
                  " has no primary, so its new `after_power_loss` could start the machine at once. "
                  "Resume it first");
+  }
+
+  /// Its seats and its settings change at different moments.
+  void require_no_wait_for_standby(const plant::Controller& next) {
+    const auto old = std::ranges::find(plant_.controllers, next.id, &plant::Controller::id);
+    if (old == plant_.controllers.end() || (old->standbys == 0) == (next.standbys == 0) ||
+        !(old->stop_on_standby_loss || next.stop_on_standby_loss) ||
+        status_.controllers[old - plant_.controllers.begin()].halts.need_operator())
+      return;
+    lines.insert(next.name +
+                 " would wait for a standby that it lacks. Change `on_standby_loss` in a deploy of "
+                 "its own, while it has one");
   }
 
   /// So that none of them is left with the old view of the controller.
@@ -202,6 +220,7 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
     objections.require_no_copies_on(from.host_index(name));
   for (const plant::Controller& controller : to.controllers) {
     if (controller.restarts_unasked) objections.require_not_lost(controller);
+    if (change.changes_seats_live) objections.require_no_wait_for_standby(controller);
     if (change.changes_seats_live || !plant::is_unseated_by_one_death(to, controller)) continue;
     const auto old = std::ranges::find(from.controllers, controller.id, &plant::Controller::id);
     if (old == from.controllers.end() || plant::is_unseated_by_one_death(from, *old)) continue;

@@ -44,25 +44,69 @@ struct Side {
   }
 };
 
+bool offers(const st::Program& sender, const IncomingLink& link, const Side& receiver) try {
+  return st::link_key_of(link.from, sender.find_tag(link.from)) == receiver.key_of(link);
+} catch (const InputError&) {
+  return false;
+}
+
+void offer(const std::string& variable, std::vector<plant::OutgoingLink>& outgoing) {
+  const auto place = std::ranges::lower_bound(outgoing, variable, {}, &plant::OutgoingLink::from);
+  if (place == outgoing.end() || place->from != variable) outgoing.insert(place, {variable});
+}
+
+/// An offer that nobody takes costs nothing, so it goes only when its sender next changes.
+void keep_idle_offers(const Revision& from, Revision& to) {
+  for (auto& [name, next] : to.controllers) {
+    const auto old = from.controllers.find(name);
+    if (old == from.controllers.end() || old->second.links.outgoing == next.links.outgoing)
+      continue;
+    Sources kept = next;
+    for (const plant::OutgoingLink& each : old->second.links.outgoing)
+      offer(each.from, kept.links.outgoing);
+    if (kept == old->second) next = std::move(kept);
+  }
+}
+
+/// By receiver, the links that its change waits for.
+using Waits = std::multimap<std::string, IncomingLink>;
+
+/// Leaves those that wait, directly or not, for a ring of changes that wait for each other.
+void drop_those_that_end(Waits& waits) {
+  const auto ends = [&](const Waits::value_type& each) {
+    return !waits.contains(each.second.sender);
+  };
+  while (std::erase_if(waits, ends) > 0) {
+  }
+}
+
 }  // namespace
 
-std::map<std::string, std::string> changed_vital_links(const plant::Plant& before,
-                                                       const Revision& from,
-                                                       const plant::Plant& after,
-                                                       const Revision& to) {
+std::map<std::string, std::string> relink(const plant::Plant& before, const Revision& from,
+                                          const plant::Plant& after, Revision& to,
+                                          const std::set<std::string>& silent) {
+  const bool is_live = std::min(before.level, after.level) >= Level::k0_8;
+  if (is_live) keep_idle_offers(from, to);
   const auto needs_a_link = [](const Sources& sources) {
     return std::ranges::any_of(sources.links.incoming, &IncomingLink::is_needed_to_start);
   };
   std::set<std::string> receivers;
+  std::set<std::string> both_ends;
   for (const auto& [name, next] : to.controllers) {
     const auto old = from.controllers.find(name);
     if (old == from.controllers.end() || old->second == next) continue;
-    if (needs_a_link(old->second) || needs_a_link(next)) receivers.insert(name);
+    if (!needs_a_link(old->second) && !needs_a_link(next)) continue;
+    receivers.insert(name);
+    both_ends.insert(name);
+    for (const IncomingLink& link : old->second.links.incoming) {
+      if (link.is_vital()) both_ends.insert(link.sender);
+    }
   }
   std::map<std::string, std::string> changed;
   if (receivers.empty()) return changed;
   const auto old_programs = programs_of(before, from, receivers);
-  const auto new_programs = programs_of(after, to, receivers);
+  const auto new_programs = programs_of(after, to, both_ends);
+  Waits waits;
   for (const std::string& name : receivers) {
     // No host of this release can be running a program that it refuses.
     if (!old_programs.contains(name) || !new_programs.contains(name)) continue;
@@ -71,16 +115,29 @@ std::map<std::string, std::string> changed_vital_links(const plant::Plant& befor
     for (const IncomingLink& link : next.links) {
       const bool holds_nothing = after.rules >= Level::k0_8 && link.is_needed_to_start() &&
                                  !old.has_variable_of(link, next);
-      if ((link.is_vital() && old.lacks(link, next)) || holds_nothing)
+      const bool is_gained = link.is_vital() && old.lacks(link, next);
+      if (is_gained && is_live && !silent.contains(link.sender)) {
+        waits.emplace(name, link);
+      } else if (is_gained || holds_nothing) {
         changed.emplace(name, name_of(link, name));
+      }
     }
     for (const IncomingLink& link : old.links) {
       // A sender that is removed has stopped, so the old program waits.
-      if (link.is_vital() && to.controllers.contains(link.sender) && next.lacks(link, old)) {
+      if (!link.is_vital() || !to.controllers.contains(link.sender) || !next.lacks(link, old))
+        continue;
+      if (is_live && new_programs.contains(link.sender) &&
+          offers(*new_programs.at(link.sender), link, old)) {
+        offer(link.from, to.controllers.at(link.sender).links.outgoing);
+      } else {
         changed.emplace(name, name_of(link, name));
       }
     }
   }
+  // One that stands still changes at once.
+  std::erase_if(waits, [&](const auto& each) { return silent.contains(each.first); });
+  drop_those_that_end(waits);
+  for (const auto& [name, link] : waits) changed.emplace(name, name_of(link, name));
   return changed;
 }
 

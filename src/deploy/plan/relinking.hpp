@@ -1,16 +1,16 @@
-// The two ends of a link change at different moments, and in between the receiver has an old value.
-// Its program cannot tell if the link is vital.
+// The two ends of a link change at different moments, and a program cannot tell that the value of a
+// vital link is old. So a receiver changes only once its new links have values, and a sender goes
+// on offering what its receivers needed until then. See journal/live-links.md.
 #pragma once
 
 #include "deploy/revision/revision.hpp"
 
 namespace vplc::deploy {
 
-/// By the name of a controller that both plants have, a vital link to it that is added, removed or
-/// given another type, or a link that would hold the value of a new variable.
-std::map<std::string, std::string> changed_vital_links(const plant::Plant& before,
-                                                       const Revision& from,
-                                                       const plant::Plant& after,
-                                                       const Revision& to);
+/// Gives the senders of `to` what they must go on offering. The `silent` ones will give no values.
+/// Returns, by the name of a receiver that both plants have, a link that cannot change as it runs.
+std::map<std::string, std::string> relink(const plant::Plant& before, const Revision& from,
+                                          const plant::Plant& after, Revision& to,
+                                          const std::set<std::string>& silent);
 
 }  // namespace vplc::deploy

@@ -48,6 +48,7 @@ class Planner {
         to_(to),
         resizing_(resizing),
         new_places_(cabinets.new_places),
+        new_threads_(cabinets.new_threads),
         halted_(cabinets.halted),
         old_controllers_(by_name(from.controllers)),
         hosts_(by_name(to.hosts)),
@@ -72,8 +73,8 @@ class Planner {
       if (!controller->pinned) controller->seats.clear();
     }
     plant::assign_seats(to_);
-    for (const plant::Controller* controller : unplaced) {
-      plan_.placements[controller->name] = placement_of(to_, *controller);
+    for (plant::Controller* controller : unplaced) {
+      plan_.placements[controller->name] = founded(*controller);
     }
     describe_controllers();
     return std::move(plan_);
@@ -144,6 +145,26 @@ class Planner {
     return true;
   }
 
+  /// A host that comes with it may have an unformatted disk, which could vouch for no first start.
+  /// So the controller begins on its other hosts, and takes that one in once it is up.
+  Placement founded(plant::Controller& controller) {
+    const Placement whole = placement_of(to_, controller);
+    Placement first = whole;
+    first.order.clear();
+    std::erase_if(first.seats, std::bind_front(has, plan_.added_hosts));
+    if (first.seats == whole.seats) return whole;
+    const auto keeps = [&](const std::string& host) { return !hosts_.at(host)->witness; };
+    // With stock devices, two hosts have no third to give the lease.
+    if (!plan_.changes_seats_live || std::ranges::count_if(first.seats, keeps) < 2 ||
+        (controller.io.is_direct() && first.seats.size() < 3)) {
+      unfounded_.push_back(controller.name);
+      return whole;
+    }
+    const Placement placement = arrived_at(first, whole.preferred());
+    put(placement, to_, controller);
+    return placement;
+  }
+
   /// The placement that its primary can take a running controller to.
   Placement reseated(const plant::Controller& controller, const Placement& old,
                      const Placement& fresh) {
@@ -205,7 +226,7 @@ class Planner {
   Placement timed(const plant::Controller& controller, Placement next, const Placement& fresh) {
     const auto old = old_controllers_.find(controller.name);
     next.pinned = fresh.pinned;
-    if (old != old_controllers_.end() &&
+    if (old != old_controllers_.end() && !changes_thread(*old->second, controller) &&
         (old->second->period == controller.period || takes_settings_live(*old->second, controller)))
       return next;
     next.period_class = fresh.period_class;
@@ -406,6 +427,8 @@ class Planner {
         const Names hosts = plan_.placements.at(controller.name).preferred();
         plan_.text +=
             fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
+        if (has(unfounded_, controller.name))
+          plan_.text += "  For its first start, give `vplc format` on each of its new hosts\n";
         if (!has(plan_.returned, controller.name)) note_new_couplers(controller, 0);
         if (const auto former = plan_.former_maps.extract(controller.name))
           keep_places(former.mapped(), controller);
@@ -433,11 +456,17 @@ class Planner {
     if (gained != 0) plan_.new_couplers[controller.name] = gained;
   }
 
+  [[nodiscard]] bool changes_thread(const plant::Controller& old,
+                                    const plant::Controller& next) const {
+    return new_threads_ && halted_.contains(next.name) && next.period != old.first_period() &&
+           next.period_class != old.period_class;
+  }
+
   /// One that is halted begins a new run with other settings, and so gets the threads for its
   /// period, and new connections. Hosts tell that run by first settings that differ.
   [[nodiscard]] bool takes_settings_live(const plant::Controller& old,
                                          const plant::Controller& next) const {
-    if (to_.level < Level::k0_8) return false;
+    if (to_.level < Level::k0_8 || changes_thread(old, next)) return false;
     if (!halted_.contains(next.name)) return true;
     const Rewiring live = rewire_with_settings(old, next);
     if (!live.obstacle.empty()) return false;
@@ -454,7 +483,8 @@ class Planner {
                               .standbys = next.standbys,
                               .stop_on_standby_loss = next.stop_on_standby_loss,
                               .field = next.field,
-                              .model = next.model};
+                              .model = next.model,
+                              .founding = next.founding};
     if (takes_settings_live(old, next)) {
       outline.io.settings = old.io.settings;
       outline.period = old.period;
@@ -466,7 +496,7 @@ class Planner {
   [[nodiscard]] Rewiring rewiring_of(const plant::Controller& old,
                                      const plant::Controller& next) const {
     if (old.io == next.io && old.period == next.period &&
-        old.stop_on_standby_loss == next.stop_on_standby_loss) {
+        old.stop_on_standby_loss == next.stop_on_standby_loss && !changes_thread(old, next)) {
       return {old.io};
     }
     if (takes_settings_live(old, next)) return rewire_with_settings(old, next);
@@ -532,6 +562,7 @@ class Planner {
   plant::Plant& to_;
   const Resizing& resizing_;
   const bool new_places_;
+  const bool new_threads_;
   const std::set<std::string>& halted_;
   std::map<std::string, const plant::Controller*> old_controllers_;
   std::map<std::string, const plant::Host*> hosts_;
@@ -542,6 +573,8 @@ class Planner {
   /// By host.
   std::map<std::string, std::size_t> seats_lost_;
   std::map<std::string, std::size_t> seats_gained_;
+  /// New controllers that cannot begin without a new host.
+  Names unfounded_;
   bool reopens_ = false;
   bool is_retuned_ = false;
   Reshaping plan_;

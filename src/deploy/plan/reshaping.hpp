@@ -66,8 +66,10 @@ struct Cabinets {
   Maps former_maps;
   /// A controller that begins a new run numbers its couplers by the description.
   bool new_places = false;
-  /// The controllers that begin a new run if their settings change, since they stand still.
+  /// The controllers that begin a new run if their settings change. See new_runs.hpp.
   std::set<std::string> halted;
+  /// So they do if an earlier change has left them on the threads of another period.
+  bool new_threads = false;
 };
 
 /// `placements` are those of `from`'s revision. `to` comes placed as if it had no past, and is left

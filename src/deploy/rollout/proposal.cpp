@@ -13,7 +13,7 @@
 #include "deploy/heal/inquiry.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
-#include "deploy/plan/new_settings.hpp"
+#include "deploy/plan/new_runs.hpp"
 #include "deploy/plan/relinking.hpp"
 #include "deploy/plan/seat_count.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -258,7 +258,9 @@ void Proposal::find_what_runs() {
 void Proposal::plan_change() {
   recall_removed(before, rollout->holdings(), after, running);
   Cabinets cabinets{running.former_maps, options.new_places,
-                    halted_in(before, rollout->settled_status())};
+                    halted_in(before, rollout->settled_status()), options.rebalance};
+  if (!options.stopped && !options.rebalance && !options.new_places)
+    cabinets.halted = with_obstacles(cabinets.halted, before, running, after);
   // Earlier releases kept a removed controller's map only in the revision that had it.
   for (const auto& [name, io] : wanted.maps()) {
     if (!before.has_controller(plant::controller_id(name))) cabinets.former_maps.emplace(name, io);
@@ -276,7 +278,11 @@ void Proposal::plan_change() {
   for (const auto& [field, names] : used_there(newest.released, after))
     change.text += fmt::format("> field {}: it takes back {}\n", field, fmt::join(names, ", "));
   change.settle(wanted);
-  if (!options.stopped) change.relinked = changed_vital_links(before, running, after, wanted);
+  if (!options.stopped) {
+    std::set<std::string> silent = halted_in(before, rollout->status());
+    silent.insert(change.returned.begin(), change.returned.end());
+    change.relinked = relink(before, running, after, wanted, silent);
+  }
   wanted.accepts_loss = options.accept_loss;
   wanted.seats_unchecked = running.seats_unchecked && !options.accept_loss;
   if (!rebalancing.moves.empty())

@@ -1,5 +1,6 @@
 #include "deploy/rollout/repeat.hpp"
 
+#include "deploy/folder/base.hpp"
 #include "deploy/rollout/shipping.hpp"
 #include "deploy/rollout/transaction.hpp"
 
@@ -22,6 +23,7 @@ std::uint64_t record_repeat(const Proposal& found, const Revision& next, const s
   const auto lags = [](const auto& each) { return !each.second.outdated.empty(); };
   if (std::ranges::any_of(hosts.holdings(), lags)) hosts.finish(found.newest.number);
   const Revision recorded = record_after(found.newest, next, *found.archive, user);
+  if (found.newest.description.empty()) note_first_base(found.own.plant, found.before, recorded);
   carry_code_over(found.before, *found.archive, recorded.number);
   return recorded.number;
 }

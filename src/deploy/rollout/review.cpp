@@ -7,7 +7,7 @@
 #include "deploy/archive/signs.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/plan/lost_seats.hpp"
-#include "deploy/plan/new_settings.hpp"
+#include "deploy/plan/new_runs.hpp"
 #include "deploy/plan/objections.hpp"
 #include "deploy/plan/overload.hpp"
 #include "deploy/plan/preview.hpp"
@@ -17,7 +17,6 @@
 #include "deploy/revision/layout.hpp"
 #include "plant/description/link_rings.hpp"
 #include "plant/description/stop_values.hpp"
-#include "st/drives.hpp"
 #include "st/syntax/source.hpp"
 
 namespace vplc::deploy {
@@ -129,65 +128,16 @@ void warn_of_earlier_fields(const Proposal& proposal) try {
              fmt::join(fields_of_unknown_release(proposal.before), ", "));
 }
 
-/// One that is driving couplers, and does not show this release.
-bool is_earlier_field(const plant::Plant& plant, const std::string& field) try {
-  return !shown_of(plant, {sign_of_field(field)}).empty();
-} catch (const std::runtime_error&) {
-  return false;  // No revision can be recorded either.
-}
-
-/// Only a `vplc field` of this release keeps its couplers on while their settings change, and
-/// lengthens their watchdogs at a primary's word. Another maker's coupler notices nothing.
-void require_fit_couplers(const Proposal& proposal) {
-  const plant::Plant& before = proposal.before;
-  std::optional<std::set<std::string>> unknown;
+/// One that stands still has been given a new run instead.
+void require_no_obstacles(const Proposal& proposal, const ProgramPairs& programs) {
+  SettingsObstacles obstacles(proposal.before);
+  const std::set<std::string> halted = halted_in(proposal.before, proposal.rollout->status());
   for (const plant::Controller& next : proposal.after.controllers) {
-    if (!next.io.settings) continue;
-    const std::uint32_t index = before.controller_index(next.name);
-    const plant::Controller& old = before.controllers[index];
-    const std::optional<std::size_t> coupler = impatient_coupler(old, next);
-    const bool changes = next.period != old.period ||
-                         next.stop_on_standby_loss != old.stop_on_standby_loss ||
-                         changes_a_coupler(old.io, next.io);
-    if (!changes || old.io.segments.empty() ||
-        !proposal.rollout->status().controllers[index].primary)
-      continue;
-    if (!unknown) unknown = fields_of_unknown_release(before);
-    const std::string& field = before.fields[old.field].name;
-    if (!unknown->contains(field)) continue;
-    if (is_earlier_field(before, field)) {
-      throw std::runtime_error(fmt::format(
-          "nothing was changed: the field '{}' runs an earlier release, which would trip the "
-          "couplers of {} for their new settings. Upgrade it first, or stop {} for this deploy",
-          field, old.name, old.name));
-    }
-    if (!coupler) continue;
-    throw std::runtime_error(fmt::format(
-        "nothing was changed: {}/{} has a watchdog of {}, and would trip at a period of {}. If it "
-        "is another maker's, first set it to {} or more, and deploy that as its `watchdog`. "
-        "Otherwise see that the field '{}' runs this release, and reaches the revisions",
-        old.name, old.io.couplers[*coupler].name,
-        format_duration(old.io.couplers[*coupler].watchdog), format_duration(next.period),
-        format_duration(kWatchdogPeriods * next.period), field));
-  }
-}
-
-/// Outputs leave a share of the period after their scan, so a new period shifts the setpoints in
-/// time. A drive that moves takes that for a step.
-void require_drives_keep_period(const Proposal& proposal, const ProgramPairs& programs) {
-  const plant::Plant& before = proposal.before;
-  const std::set<std::string> halted = halted_in(before, proposal.rollout->status());
-  for (const auto& [name, pair] : programs) {
-    const Duration period = before.controllers[before.controller_index(name)].period;
-    const Duration next = proposal.after.controllers[proposal.after.controller_index(name)].period;
-    if (next == period || halted.contains(name)) continue;
-    for (const st::WiredAxis& axis : st::wired_axes(*pair[0])) {
-      if (!axis.control_word) continue;
-      throw std::runtime_error(fmt::format(
-          "nothing was changed: a new period would make the setpoints of {0}.{1} jump. Bring its "
-          "axes to rest, and stop {0} for this deploy",
-          name, axis.name));
-    }
+    if (!next.io.settings || halted.contains(next.name)) continue;
+    std::optional<std::string> obstacle = obstacles.of_couplers(next);
+    if (!obstacle && programs.contains(next.name))
+      obstacle = obstacles.of_drives(next, *programs.at(next.name)[0]);
+    if (obstacle) throw std::runtime_error("nothing was changed: " + *obstacle);
   }
 }
 
@@ -226,8 +176,7 @@ bool review(Proposal& proposal) {
   std::fflush(stdout);
   require_safety(proposal, proposal.balanced(), proposal.rollout->settled_status(),
                  running.number > 0);
-  require_fit_couplers(proposal);
-  require_drives_keep_period(proposal, shown.programs);
+  require_no_obstacles(proposal, shown.programs);
   if (!change.displaced.empty()) {
     throw std::runtime_error(fmt::format(
         "nothing was changed: the gaps of removed couplers leave those of {} no room to keep their "

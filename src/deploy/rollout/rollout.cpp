@@ -445,6 +445,15 @@ std::string Rollout::change(std::set<std::uint32_t>& controllers, std::uint64_t 
       queue.follow(status_);
     }
   }
+  // A receiver waits for its new links, and their senders may have had a later turn.
+  std::set<std::uint32_t> waiting = controllers;
+  const auto is_over = [&](std::uint32_t index) {
+    return replies[index].done() || std::ranges::none_of(plant_.controllers[index].links.incoming,
+                                                         &plant::IncomingLink::is_vital);
+  };
+  while (std::erase_if(waiting, is_over) > 0) {
+    for (const std::uint32_t index : waiting) replies[index] = change_one(index, status, revision);
+  }
   std::string failures;
   // With no primary, it may have seemed to run only because a learner still waited for a primary
   // whose run this revision has ended.

@@ -143,7 +143,11 @@ class Transaction {
     // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
     const bool needs_revision =
         proposal_.runs_unrecorded() || (!options_.rollback && base_lacks_code_);
-    if (needs_revision && !running.controllers.empty()) record(running);
+    if (needs_revision && !running.controllers.empty()) {
+      record(running);
+      if (proposal_.newest.description.empty())
+        note_first_base(local_, proposal_.before, last_recorded_);
+    }
     // Hosts load only the two newest revisions, so none may be left behind on the one before.
     if (rollout_.is_at(outcome_.revision) && changes_) return;
     if (outcome_.revision > 0 && !(options_.rollback && changes_) && !awaits_only_consent())

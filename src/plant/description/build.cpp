@@ -33,13 +33,11 @@ std::string describe(const DeviceMap& device) {
 }
 
 Build build_with(const Plant& plant, const Controller& controller, Duration period,
-                 bool stop_on_standby_loss) {
+                 bool has_standbys, bool stop_on_standby_loss) {
   return {{"period", std::to_string(period.count())},
           {"field", plant.fields[controller.field].name},
           {"model", fmt::format("{} {}", controller.model.kind, controller.model.seed)},
-          // A second standby comes and goes while it runs.
-          {"standby rules",
-           fmt::format("{} {}", std::min(controller.standbys, 1U), stop_on_standby_loss)}};
+          {"standby rules", fmt::format("{:d} {}", has_standbys, stop_on_standby_loss)}};
 }
 
 }  // namespace
@@ -62,15 +60,18 @@ Build build_of(const Plant& plant, const Controller& controller) {
   const CouplerSet& removed = controller.io.removed;
   if (removed != 0) couplers += fmt::format("without {}", removed.word(0));
   if (!removed.is_narrow()) couplers += fmt::format(" {}", removed.word(1));
-  Build build = build_with(plant, controller, controller.period, controller.stop_on_standby_loss);
+  Build build = build_with(plant, controller, controller.period, controller.standbys > 0,
+                           controller.stop_on_standby_loss);
   build["couplers"] = std::move(couplers);
   return build;
 }
 
 Build lasting_build_of(const Plant& plant, const Controller& controller) {
   const auto& history = controller.io.settings;
+  const std::size_t founders = Past{.founding = controller.founding}.founders();
   return build_with(
       plant, controller, controller.first_period(),
+      founders != 0 ? founders > 1 : controller.standbys > 0,
       history ? history->first.stop_on_standby_loss : controller.stop_on_standby_loss);
 }
 

@@ -22,13 +22,20 @@ bool Exchange::on(const wire::Want& want, const Copy* copy, bool is_primary, Ins
   if (!is_primary) relay(want, copy);
   if (!is_primary && want.relay != wire::kNoSeat) return true;
   std::erase_if(deliveries_, [&](const Delivery& each) { return !each.is_wanted(arrived); });
-  auto delivery = std::ranges::find(deliveries_, want.receiver, &Delivery::receiver);
-  if (delivery != deliveries_.end() && delivery->outranks(want)) return true;
-  if (delivery == deliveries_.end() || !delivery->serves(want)) {
+  const auto is_for_it = [&](const Delivery& each) { return each.receiver() == want.receiver; };
+  auto delivery = deliveries_.end();
+  for (auto each = deliveries_.begin(); each != deliveries_.end(); ++each) {
+    if (!is_for_it(*each)) continue;
+    if (each->outranks(want)) return true;
+    if (each->serves(want)) delivery = each;
+  }
+  if (delivery == deliveries_.end()) {
     if (want.list.empty()) return true;
     std::optional<Delivery> fresh = Delivery::of(want, context_);
     if (!fresh) return false;
-    if (delivery != deliveries_.end()) deliveries_.erase(delivery);
+    // A receiver that prepares a change has two lists. The older one lapses with its lease.
+    if (std::ranges::count_if(deliveries_, is_for_it) > 1)
+      deliveries_.erase(std::ranges::find_if(deliveries_, is_for_it));
     delivery = deliveries_.insert(deliveries_.end(), std::move(*fresh));
   }
   delivery->on_want(want, arrived);

@@ -24,6 +24,11 @@ class Exchange {
 
   // The rest is for a primary.
 
+  /// Whether the newest edition would have its vital links. See Inflow::prepare.
+  bool prepare_change(const Copy& copy, Instant now) {
+    return inflow_.prepare(copy.image, context_.editions.newest(), now);
+  }
+
   /// A scan calls these three in order: see Inflow.
   void recall(Copy& copy) { inflow_.recall(copy.image, unbroken(copy)); }
   void take(Image& image, ScanInput& input);

@@ -18,21 +18,72 @@ void give_news(InletValue& value, Image& image, const Intake& intake, Region par
   value.tracks_bundle ? intake.for_each_change(part, give) : give(part);
 }
 
+std::span<const st::Feed> feeds_of(const st::Program& program) {
+  const st::Links* links = program.links();
+  return links != nullptr ? std::span(links->feeds) : std::span<const st::Feed>();
+}
+
+bool gains_a_vital_link(const st::Feed* old, const st::Feed& feed) {
+  return std::ranges::any_of(feed.inlets, [&](const st::Inlet& inlet) {
+    return inlet.vital &&
+           (old == nullptr || std::ranges::none_of(old->inlets, [&](const auto& own) {
+              return own.key == inlet.key && own.own_key == inlet.own_key;
+            }));
+  });
+}
+
+/// Whether a scan that has that `note` would find all of the feed's vital links valid.
+bool serves(const Intake& intake, const st::Feed& feed, const FeedNote& note, Instant now) {
+  const wire::Origin& origin = intake.origin();
+  if (!origin.scan || origin.halt != 0 || !may_succeed(origin, note.scan, note.run_began, note.age))
+    return false;
+  std::size_t offset = 0;
+  return std::ranges::all_of(feed.inlets, [&](const st::Inlet& inlet) {
+    const bool is_there = intake.bundle()[offset] != 0;
+    offset += 1 + inlet.end.region.size;
+    return !inlet.vital || (is_there && now - origin.began <= inlet.watchdog);
+  });
+}
+
+auto fitting(std::vector<Intake>& intakes, const st::Feed& feed) {
+  return std::ranges::find_if(intakes, [&](const Intake& each) { return each.fits(feed); });
+}
+
 }  // namespace
+
+bool Inflow::prepare(const Image& image, const Edition& next, Instant now) {
+  if (std::exchange(coming_edition_, next.id) != next.id) coming_.clear();
+  const std::span running = feeds_of(context_.program_of(image.ledger()));
+  bool is_ready = true;
+  for (const st::Feed& feed : feeds_of(*next.program)) {
+    const auto found = std::ranges::find(running, feed.sender, &st::Feed::sender);
+    const st::Feed* const old = found != running.end() ? &*found : nullptr;
+    if (!gains_a_vital_link(old, feed)) continue;
+    auto intake = fitting(intakes_, feed);
+    if (intake == intakes_.end()) {
+      intake = fitting(coming_, feed);
+      if (intake == coming_.end()) intake = coming_.emplace(intake, context_, feed);
+    }
+    const ByteView variables = image.state().subspan(kLedgerBytes);
+    is_ready &=
+        serves(*intake, feed, old != nullptr ? FeedNote::in(variables, *old) : FeedNote(), now);
+  }
+  return is_ready;
+}
 
 void Inflow::follow(const Edition& edition) {
   edition_ = edition.id;
   program_ = edition.program;
-  const st::Links* links = program_->links();
-  feeds_ = links != nullptr ? std::span(links->feeds) : std::span<const st::Feed>();
+  feeds_ = feeds_of(*program_);
   std::vector<Intake> earlier = std::exchange(intakes_, {});
+  std::ranges::move(coming_, std::back_inserter(earlier));
+  coming_.clear();
   values_.clear();
   notes_.resize(feeds_.size());
   std::size_t room = 0;
   for (const st::Feed& feed : feeds_) {
-    const auto kept = std::ranges::find(earlier, feed.sender, &Intake::sender);
-    const bool stays = kept != earlier.end() && kept->fits(feed);
-    intakes_.push_back(stays ? std::move(*kept) : Intake(context_, feed));
+    const auto kept = fitting(earlier, feed);
+    intakes_.push_back(kept != earlier.end() ? std::move(*kept) : Intake(context_, feed));
     room += Patcher::room_for(sizeof(FeedNote));
     for (const st::Inlet& inlet : feed.inlets) {
       values_.emplace_back(inlet);
@@ -45,11 +96,15 @@ void Inflow::follow(const Edition& edition) {
 
 void Inflow::find_senders() {
   for (Intake& intake : intakes_) intake.find_sender();
+  for (Intake& intake : coming_) intake.find_sender();
 }
 
 bool Inflow::on_values(const wire::Values& values, Epoch epoch, Instant arrived) {
-  const auto intake = std::ranges::find(intakes_, values.sender, &Intake::sender);
-  return intake == intakes_.end() || intake->on_values(values, epoch, arrived);
+  const auto takes = [&](std::vector<Intake>& intakes) {
+    const auto intake = std::ranges::find(intakes, values.sender, &Intake::sender);
+    return intake == intakes.end() || intake->on_values(values, epoch, arrived);
+  };
+  return takes(intakes_) && takes(coming_);
 }
 
 void Inflow::guess_bundles(const Image& image) {
@@ -77,11 +132,13 @@ void Inflow::guess_bundles(const Image& image) {
 void Inflow::poll(const Image& image, Epoch epoch, Instant now) {
   if (std::exchange(polled_in_, epoch) != epoch) guess_bundles(image);
   for (Intake& intake : intakes_) intake.poll(epoch, now);
+  for (Intake& intake : coming_) intake.poll(epoch, now);
 }
 
 Instant Inflow::deadline(Epoch epoch) const {
   Instant first = kNever;
   for (const Intake& intake : intakes_) first = std::min(first, intake.deadline(epoch));
+  for (const Intake& intake : coming_) first = std::min(first, intake.deadline(epoch));
   return first;
 }
 
@@ -98,6 +155,7 @@ Duration Inflow::time_for_rehearsals() const {
 void Inflow::recall(Image& image, bool follows) {
   const bool same_edition = image.ledger().edition == edition_;
   if (!same_edition) follow(context_.edition_of(image.ledger()));
+  if (!coming_.empty() && coming_edition_ != context_.editions.newest().id) coming_.clear();
   for (InletValue& value : values_) value.recall(image, follows && same_edition);
   for (std::size_t index = 0; index < feeds_.size(); ++index) {
     notes_[index] = FeedNote::in(image.program(), feeds_[index]);

@@ -17,6 +17,10 @@ class Inflow {
   void poll(const Image& image, Epoch epoch, Instant now);
   [[nodiscard]] Instant deadline(Epoch epoch) const;
 
+  /// Asks for the vital links that `next` adds to the image's edition. True once each has a value,
+  /// so that a change to it halts no scan.
+  bool prepare(const Image& image, const Edition& next, Instant now);
+
   /// Call once the image has the scan's edition. See InletValue::recall.
   void recall(Image& image, bool follows);
   /// Writes the newest values and their validity into the image, and tells `input` what it wrote.
@@ -53,6 +57,9 @@ class Inflow {
   std::span<const st::Feed> feeds_;
   /// One for each feed.
   std::vector<Intake> intakes_;
+  /// For the edition that `prepare` was last given.
+  std::vector<Intake> coming_;
+  std::uint64_t coming_edition_ = 0;
   /// As the last scan left them. A client's write, such as a fault's resume, may clear the image's.
   std::vector<FeedNote> notes_;
   /// One for each inlet, feed after feed.

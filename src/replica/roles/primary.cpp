@@ -228,7 +228,14 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
   }
   const Duration period = copy_.context.settings_of(newest).period;
   if (!notifier_.is_ready_for(period)) hold = Clients::Hold::to_its_end;
-  if (!clients_.hold_changes(copy_.ledger(), newest, hold, now)) return 0;
+  // A program that is halted can wait for the links itself.
+  Exchange* const exchange = copy_.context.exchange;
+  const Ledger& ledger = copy_.ledger();
+  if (exchange != nullptr && newest.id != running.id && ledger.level >= Level::k0_8 &&
+      !ledger.halted() && !exchange->prepare_change(copy_, now)) {
+    hold = Clients::Hold::to_its_end;
+  }
+  if (!clients_.hold_changes(ledger, newest, hold, now)) return 0;
   notifier_.await_period(period);
   return joining;
 }

@@ -59,7 +59,7 @@ class RebuildTest(AlarmCase):
             for name, line in self.lines.items():
                 self.run_vplc("stop", self.plant, name)
                 line["period"] = "60ms"
-            self.deploy()
+            self.deploy("--rebalance")
             self.revive("steady")
             self.run_vplc("resume", self.plant, "waiting")
 

@@ -107,7 +107,7 @@ class SilentHostTest(SilentHostCase):
             self.run_vplc("stop", self.plant, controller)
         self.wait_for_state("stopped")
         self.plant.write_text(self.plant.read_text().replace('"100ms"', '"90ms"'))
-        deploy = self.begin("deploy", self.plant)
+        deploy = self.begin("deploy", self.plant, "--rebalance")
         deploy.stdout.readline()  # It has surveyed the hosts, and goes on to finish revision 2.
         host.send_signal(signal.SIGSTOP)
         self.assertEqual(deploy.wait(PATIENCE_SECONDS), 1)

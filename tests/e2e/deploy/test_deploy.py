@@ -267,6 +267,7 @@ class FolderTest(DeployCase):
             descriptions.append(self.folder / f"{version}.toml")
             text = self.plant.read_text().replace("counter.st", f"{version}.st")
             descriptions[-1].write_text(text)
+            shutil.copy(self.folder / ".plant.toml.base", self.folder / f".{version}.toml.base")
         racers = [self.start("deploy", description) for description in descriptions]
         self.assertIn(0, [racer.wait() for racer in racers])
         newest = max(self.folder.glob("revisions/*.json"), key=lambda file: int(file.stem))

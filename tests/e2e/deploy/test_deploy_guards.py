@@ -61,7 +61,7 @@ class HaltTest(GuardCase):
         self.begin()
         self.run_vplc("stop", self.plant, "steady")
         self.wait_for_state("stopped")
-        self.lines["steady"]["period"] = "60ms"
+        self.lines["steady"] |= {"period": "60ms", "seed": 2}
         self.describe()
         # It stores the code after its first look, and reads what is stored before it does so.
         (parcel,) = (self.folder / "revisions" / "code").iterdir()

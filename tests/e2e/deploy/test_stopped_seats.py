@@ -62,7 +62,8 @@ class LateEtcdTest(StoppedCase):
     def test_a_deploy_from_another_folder_is_only_recorded(self):
         desk = self.folder / "desk"
         shutil.copytree(self.folder / "keys", desk / "keys")
-        shutil.copy(self.folder / "counter.st", desk)
+        for name in ("counter.st", ".plant.toml.base"):
+            shutil.copy(self.folder / name, desk)
         plant = shutil.copy(self.plant, desk)
         self.assertIn("recorded, not in effect", self.deploy_stopped(plant).stderr)
         self.assertEqual(self.deploy_stopped(plant).returncode, 3)

@@ -90,7 +90,9 @@ class RunningTest(TwoFoldersCase):
         author = self.command("revisions", self.anna).splitlines()[-1].split()[2]
         self.assert_refused(self.ben, f"cap.st: revision 2, by {author} at", "vplc pull")
         self.assertEqual([self.read("cap", "Limit"), self.read("tank", "Speed")], [50, 7])
-        self.assertIn("Updated cap.st", self.pull(self.ben))
+        # Nothing shows that Ben's tank is an edit, and not older than the first revision.
+        self.assertIn("Updated cap.st", self.pull(self.ben, status=1))
+        self.pull(self.ben, "--keep", "tank/main.st")
         self.deploy(self.ben)
         self.assertEqual([self.read("cap", "Limit"), self.read("tank", "Speed")], [50, 8])
 
@@ -125,6 +127,16 @@ class FirstRevisionTest(TwoFoldersCase):
         (self.ben / "cap.st.running").replace(self.ben / "cap.st")
         self.pull(self.ben, "--keep", "tank/main.st")
         self.deploy(self.ben)
+
+
+class StartedFromFilesTest(TwoFoldersCase):
+    options = ()
+
+    def test_an_older_copy_does_not_undo_what_the_hosts_started_with(self):
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.up()
+        self.deploy(self.anna)
+        self.assert_refused(self.ben, "cap.st: revision 1")
 
 
 class StoppedTest(TwoFoldersCase):

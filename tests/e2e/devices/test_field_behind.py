@@ -61,7 +61,7 @@ class FieldBehindTest(BehindCase):
         self.start_field_without_etcd()
         self.run_vplc("deploy", self.plant)
         self.edit(before, after)
-        self.rebuild()
+        self.rebuild("--rebalance")
         self.run_vplc("resume", self.plant, "line")
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.device.outputs() == ON, "outputs")

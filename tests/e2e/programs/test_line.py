@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 
-from known_bug import known_bug
 from plant_case import PlantCase, own_network
 
 EXAMPLE = pathlib.Path(__file__).parents[3] / "examples" / "line"
@@ -100,17 +99,11 @@ class DeployTest(LineCase):
         # With no flag the link is vital, and its sender had none to this receiver.
         added = before + '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
         added += '[[link]]\nfrom = "line.Volume"\nto = "tank.Setpoint"\n'
-        self.rewrite_plant(added)
-        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
-        self.assertIn("packer would run on an old value", refusal)
         vital = added
         added = before + vital[len(before):].replace("\nto", "\nhold_inputs = true\nto")
         self.assertIn("+ link from tank.Setpoint to Speed", self.deploy(added))
         self.wait_until("packer", "Speed", "20000")
         self.assertIn("~ link from tank.Setpoint to Speed", self.deploy(vital))
-        self.rewrite_plant(before)
-        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
-        self.assertIn("packer would run on an old value", refusal)
         self.deploy(added)
         self.wait_until("packer", "Speed", "20000")
         refusal = self.run_vplc("write", self.plant, "packer", "Speed", "7", statuses=(2,)).stderr
@@ -135,34 +128,42 @@ class DeployTest(LineCase):
         self.assertEqual(report["controllers_lost"], 0)
 
     def test_a_running_receiver_gains_and_loses_a_vital_link(self) -> None:
-        running = self.up()
+        record = self.folder / "record"
+        running = self.up("--record", record)
         before = self.plant.read_text()
         self.deploy(before)
-        link = '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
-        refused = "packer would run on an old value"
-        with known_bug("vital-link-needs-a-stop", refused):
-            self.deploy(before + link)
-        self.deploy(before + link + "hold_inputs = true\n")
-        self.deploy(before + link)
-        with known_bug("vital-link-needs-a-stop", refused):
-            self.deploy(before)
+        # The tank has a link from the line already, and the packer none from the tank.
+        links = '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
+        links += '[[link]]\nfrom = "line.Volume"\nto = "tank.Setpoint"\n'
+        self.deploy(before + links)
+        self.assertEqual(self.text_of("packer", "Speed"), "20000")
+        self.deploy(before)
+        self.assertIn("No changes", self.deploy(before))
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.let_signals_pass()
+        self.assert_no_signal_failed()
+        self.interrupt(running)
+        self.assert_never_safe(self.trace(record))
+        self.assertEqual(self.verify(record)["link_lapses"], 0)
+
+    def test_a_running_receiver_gains_no_vital_link_from_a_stopped_sender(self) -> None:
+        running = self.up()
+        before = self.plant.read_text()
+        self.run_vplc("stop", self.plant, "tank")
+        self.rewrite_plant(before + '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n')
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("packer would run on an old value", refusal)
         self.interrupt(running)
 
-    def test_a_stopped_receiver_gains_a_vital_link_from_a_new_sender(self) -> None:
+    def test_a_receiver_gains_a_vital_link_from_a_new_sender(self) -> None:
         running = self.up()
         text = self.plant.read_text()
         self.deploy(text)
         text += '[[controller]]\nname = "tally"\nperiod = "300ms"\n'
         text += 'program = ["line.st", "signals.st"]\n'
         text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
-        self.rewrite_plant(text)
-        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
-        self.assertIn("tank would run on an old value", refusal)
-        self.run_vplc("stop", self.plant, "tank")
-        self.wait_for_state("stopped", ["tank"])
         self.deploy(text)
         self.controllers.append("tally")
-        self.run_vplc("start", self.plant, "tank")
         self.wait_until_whole()
         self.run_vplc("write", self.plant, "tally", "Volume", "15000")
         self.wait_until("tank", "Setpoint", "15000")
@@ -185,8 +186,9 @@ class DeployTest(LineCase):
         self.deploy(text + 'period = "300ms"\n')
         for name in ("tally", "tank"):
             self.run_vplc("stop", self.plant, name)
-        # With another period, the sender has no run until it is resumed.
-        text += 'period = "200ms"\n[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
+        # With another model, the sender has no run until it is resumed.
+        text += 'period = "300ms"\nmodel_seed = 2\n'
+        text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
         self.deploy(text)
         self.run_vplc("start", self.plant, "tank")
         first = self.status_of("tank")["cycle"]

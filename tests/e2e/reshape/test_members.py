@@ -36,6 +36,42 @@ class MembersTest(ReshapeCase):
             self.start("host", self.plant, host)
         self.wait_for_state("protected")
 
+    def test_a_controller_gives_up_its_standbys_and_gets_them_back(self):
+        self.lines["steady"]["watchdog"] = "10s"
+        self.describe()
+        self.start_apart()
+        self.lines["steady"]["standbys"] = 0
+        self.assertIn("standbys = 0", self.deploy())
+        self.assertEqual(self.status_of("steady")["standbys"], [])
+        del self.lines["steady"]["standbys"]
+        self.deploy()
+        self.wait_until_whole()
+        self.kill(self.primary_of("steady"))
+        self.assert_steady_never_restarted()
+
+    def test_a_controller_that_began_with_no_standby_gets_them(self):
+        self.lines["steady"]["standbys"] = 0
+        self.describe()
+        self.field = self.start("field", self.plant, "field")
+        self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
+        self.wait_for_hosts()
+        primary = self.primary_of("steady")
+        del self.lines["steady"]["standbys"]
+        self.deploy()
+        self.wait_until_whole()
+        self.kill(primary)
+        self.assert_steady_never_restarted()
+
+    def test_a_controller_that_comes_with_a_new_host_starts_and_takes_it_in(self):
+        self.start_apart()
+        self.hosts["d"] = 4
+        self.lines["new"] = {"port": 2, "hosts": list("dab")}
+        self.deploy()
+        self.installed += (self.folder / "d",)  # `vplc setup --replace` does not format.
+        self.start("host", self.plant, "d")
+        self.wait_for_copy("new", "d")
+        self.wait_for_couplers("new")
+
     def test_a_controller_with_no_standby_moves_too(self):
         self.lines["steady"] |= {"hosts": ["a"], "standbys": 0}
         self.describe()
@@ -54,7 +90,7 @@ class MembersTest(ReshapeCase):
         self.wait_until_whole()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
         self.run_vplc("stop", self.plant, "steady")
-        self.lines["steady"]["standbys"] = 0
+        self.lines["steady"] |= {"standbys": 0, "seed": 2}
         self.deploy()
         self.wait_for_state("lost")
         self.run_vplc("resume", self.plant, "steady")

@@ -131,7 +131,7 @@ class UpTest(ReshapeCase):
         self.run_vplc("stop", self.plant, "steady")
         self.wait_for_state("stopped")
         self.lines["steady"]["period"] = "80ms"
-        self.deploy()
+        self.deploy("--rebalance")
         return up
 
     def test_a_controller_is_added_removed_and_brought_back_with_its_values(self):
@@ -281,7 +281,7 @@ class UpTest(ReshapeCase):
         self.run_vplc("stop", self.plant, "steady")
         self.wait_for_state("stopped")
         self.lines["steady"]["period"] = "700ms"
-        self.deploy()
+        self.deploy("--rebalance")
         self.wait_for_state("lost")
         self.run_vplc("resume", self.plant, "steady")
         self.run_vplc("start", self.plant, "steady")

@@ -1,5 +1,6 @@
 """`vplc deploy` gives a running plant other periods, watchdogs, cores, addresses and tuning."""
 
+import os
 import signal
 import time
 
@@ -85,6 +86,50 @@ class SettingsTest(PlantCase):
         self.interrupt(host)
         self.assertEqual(self.interrupt(up), 0)
         self.assert_never_safe(self.trace(record))
+
+    def test_a_stopped_controller_changes_as_a_running_one_does(self):
+        """So no start can get in the deploy's way. The steps are those of release 0.7.0."""
+        self.up()
+        self.run_vplc("stop", self.plant, "line")
+        self.edit('"50ms"', '"120ms"')
+        self.assertEqual(self.status_of("line")["period_ms"], 50)
+        self.assertIn("~ controller line: period = 120ms, was 50ms\n", self.deploy())
+        self.assertEqual(self.status_of("line")["period_ms"], 120)
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for_period(120)
+        self.assertEqual(*self.values("Scans", "Run"))
+
+    def test_a_controller_that_is_cut_from_its_couplers_needs_no_stop(self):
+        self.up()
+        self.deploy()
+        (field,) = [pid for pid, words in self.processes().items() if words[1] == "field"]
+        primary = self.primary_of("line")
+        os.kill(field, signal.SIGSTOP)
+        self.addCleanup(os.kill, field, signal.SIGCONT)
+        self.signal_host(primary, signal.SIGKILL)
+        self.start("host", self.plant, primary)
+        self.wait_for_hosts()
+        self.wait_for_state("unknown")
+        self.edit('"50ms"', '"120ms"')
+        self.deploy(statuses=(1, 3))
+        os.kill(field, signal.SIGCONT)
+        self.wait_until_whole()
+        self.wait_for_period(120)
+        self.assertEqual(*self.values("Scans", "Run"))
+
+    def test_a_field_that_started_on_the_edit_keeps_its_couplers(self):
+        for name in ("host1", "host2", "host3"):
+            self.start("host", self.plant, name)
+        self.wait_for_hosts()
+        self.edit('"50ms"', '"120ms"')
+        self.start("field", self.plant, "field", log_name="field.log")
+        self.wait_until_whole()
+        self.wait_for(lambda: self.read("line", "Echo") > 0, "the coupler")
+        self.deploy()
+        log = self.folder / "field.log"
+        self.wait_for(lambda: "has the couplers of revision 2" in log.read_text(), "the field")
+        self.assertNotIn("rebuilds", log.read_text())
 
     def test_the_checker_goes_by_the_period_in_force(self):
         record = self.folder / "record"

@@ -70,7 +70,7 @@ class LostDiskTest(LostDiskCase):
         self.wait_until_whole()
         self.run_vplc("stop", self.plant, "steady")
         self.lines["steady"]["period"] = "60ms"
-        self.deploy()
+        self.deploy("--rebalance")
         said = []
 
         def resumed():
