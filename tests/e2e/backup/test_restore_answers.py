@@ -21,7 +21,7 @@ class RestoreAnswersTest(PlantCase):
         self.run_vplc("stop", self.plant, "line")
         (self.folder / "line.st").write_text(PROGRAM.replace("RETAIN", ""))
         self.plant.write_text(self.plant.read_text().replace('"50ms"', '"40ms"'))
-        done = self.run_vplc("deploy", self.plant, statuses=(1,))
+        done = self.run_vplc("deploy", self.plant, "--rebalance", statuses=(1,))
         self.assertIn("! Table was dropped: it is no longer retained", done.stdout + done.stderr)
 
     def test_a_restore_says_that_only_one_host_has_it(self):

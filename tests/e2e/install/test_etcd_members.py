@@ -63,8 +63,8 @@ class MembersTest(ThreeMachines):
         with self.subTest("new addresses for all"):
             self.assertIn("etcd would never serve again", self.servers["a"].sh(
                 rf"sed -E 's/10.0.0.1(.:4100)/10.0.0.2\1/' {PLANT} > /var/lib/vplc/moved.toml;"
-                "runuser -u vplc -- vplc deploy /var/lib/vplc/moved.toml --stopped --dry-run",
-                (1,)).stderr)
+                "runuser -u vplc -- vplc deploy /var/lib/vplc/moved.toml --stopped --dry-run "
+                "--overwrite", (1,)).stderr)
         for name, server in self.servers.items():
             self.stop(name, "vplc-etcd", "KILL")
             server.sh("rm -r /var/lib/vplc-etcd/member /etc/vplc/etcd-cluster.env")
