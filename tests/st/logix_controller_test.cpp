@@ -406,6 +406,23 @@ TEST(LogixParts, TagsStateTheModulesThatAnExportOnlyNames) {
                                      Not(HasSubstr("the module's tag Rack:9:I"))));
 }
 
+TEST(LogixParts, AStatedTagMayHaveTheTypeThatAnAddOnWants) {
+  const std::string text =
+      part({.tags = tags("a,b:Drive"),
+            .routines = ladder({"Drive(a,One:O)Drive(b,Two:O)"}),
+            .add_ons = "<AddOnInstructionDefinition Name='Drive'><Parameters><Parameter Name='Out' "
+                       "DataType='AB:Vfd:O:0' Usage='InOut'/></Parameters><Routines>" +
+                       ladder({"OTE(Out.Start)MOV(50,Out.Hertz)"}, "Logic") +
+                       "</Routines></AddOnInstructionDefinition>"});
+  EXPECT_THAT(errors_of(text), HasSubstr("give a module's tag this type"));
+  Machine machine(text, {.dialect = {.wired_tags = {{"One:O", "AB:Vfd:O:0"},
+                                                    {"One:O.Start", "%QX0.0"},
+                                                    {"Two:O", "AB:Vfd:O:0"},
+                                                    {"Two:O.Hertz", "%QW2:INT"}}}});
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("%QX0.0 %QW2 One:O.Hertz"), "TRUE 50 50");
+}
+
 TEST(LogixParts, CodeThatNothingCallsNeedsNoSupport) {
   const std::string chart = "<Routine Name='Old' Type='SFC'/>";
   const Project project{tags("n:DINT"),
@@ -435,15 +452,17 @@ TEST(LogixParts, AnEditThatIsNotAssembledRunsAsInItsController) {
 TEST(LogixParts, ASafetyTaskIsLeftOutByNameAndItsTagsBecomeInputs) {
   const std::string text =
       Project{.tags = tags("Run:BOOL") + tags("Guarded,Inner:BOOL", "Tag", "Class='Safety'"),
-              .routines = ladder({"XIC(Guarded)OTE(Run)"}),
-              .other_programs = program("S", ladder({"DCS(Inner)OTE(Guarded)"})),
+              .routines = ladder({"XIC(Guarded)XIC(\\S.Public)OTE(Run)"}),
+              .other_programs =
+                  with(program("S", ladder({"DCS(Inner)OTE(Guarded)"})), "><Routines>",
+                       " Class='Safety'><Tags>" + tags("Public:BOOL") + "</Tags><Routines>"),
               .other_tasks =
                   "<Task Name='Safe' Class='Safety' Type='PERIODIC' Rate='20'><ScheduledPrograms>"
                   "<ScheduledProgram Name='S'/></ScheduledPrograms></Task>"}
           .text();
   EXPECT_THAT(errors_of(text), HasSubstr("name it in the controller's `leave_out`"));
   EXPECT_THAT(compile_text(text, {.dialect = {.left_out = {"safe"}}})->unwired_inputs(),
-              ElementsAre("Guarded"));
+              ElementsAre("Guarded", "Program:S.Public"));
   EXPECT_THAT(errors_of(text, {.dialect = {.left_out = {"T"}}}), HasSubstr("no safety task"));
 }
 

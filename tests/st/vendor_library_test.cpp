@@ -67,6 +67,29 @@ TEST(VendorLibraries, GiveWayToAProjectsOwnNamesUnlessQualified) {
               HasSubstr("rename the project's FLOOR"));
 }
 
+TEST(VendorLibraries, LeaveInstancesOfTheirNamesAlone) {
+  Machine machine(
+      "FUNCTION_BLOCK B VAR n : INT; END_VAR n := n + 1; END_FUNCTION_BLOCK "
+      "VAR_GLOBAL Pack : B; END_VAR " +
+      program_of("Frac : B; Floor : LREAL;", "Pack(); Frac(); Floor := FLOOR(2.5);"));
+  machine.scan();
+  EXPECT_EQ(machine.get_all("Pack.n Frac.n Floor"), "1 1 2.0");
+}
+
+TEST(VendorLibraries, TheNextVersionOfPackMlDoesNotGetThisOnesValues) {
+  EXPECT_THAT(errors_of(program_of("s : E_PMLState; m : FB_PMLStateMachine;", "")),
+              HasSubstr("unknown type 'E_PMLState'"));
+}
+
+TEST(VendorLibraries, AConversionFromAnyGoesByItsOperand) {
+  const std::string text =
+      "{tool 'codesys'} " + program_of("r : REAL;", "r := ANY_TO_REAL(7) / 2;");
+  Machine machine(text);
+  machine.scan();
+  EXPECT_EQ(machine.get("r"), "3.5");
+  EXPECT_THAT(errors_of(text, kOldRules), HasSubstr("ANY_TO_REAL"));
+}
+
 /// Each scan takes a command by its number, or with 99 says that the state's work is done.
 Machine packaging(const std::string& mode, const std::string& more = "") {
   return Machine(

@@ -379,6 +379,9 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
                                   const Type* hint) {
   const std::string key = upper(function.text);
   const Position position = function.position;
+  if (key.starts_with("ANY_TO_") && dialect_.rules >= Level::k0_8 &&
+      find_standard_function(key.substr(4)))
+    return call_standard({Form::name, position, function.text.substr(4)}, arguments, hint);
   if (key == "SIZEOF" || key == "ADR" || key == "REF") {
     if (arguments.list.size() != 1) fail(position, "{} takes one argument", key);
     if (key == "SIZEOF") return byte_count(value_of(*arguments.list[0]));

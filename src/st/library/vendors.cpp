@@ -1,5 +1,6 @@
 #include "st/library/vendors.hpp"
 
+#include <algorithm>
 #include <sstream>
 #include <utility>
 
@@ -20,7 +21,8 @@ std::set<std::string> names_in(std::string_view text) {
     std::string word;
     if (std::exchange(is_first, line.empty()) && words >> word >> word) names.insert(word);
     while (words >> word) {
-      if (word.starts_with("EPML") && as_name(word) == word) names.insert(word);
+      if (word.starts_with("EPML") && word.find('_') != std::string::npos && as_name(word) == word)
+        names.insert(word);
     }
   }
   return names;
@@ -77,10 +79,14 @@ std::string vendor_library(const syntax::Tree& user, Diagnostics& diagnostics) {
   for (const std::string_view part :
        {vendors::tc2_system_st, vendors::tc2_utilities_st, vendors::tc2_math_st, vendors::util_st})
     text += paragraphs_in_use(part, names);
-  // Other libraries have types of the names of its plainer ones, such as ST_Alarm.
-  const bool has_packml = names.find("PML") != std::string::npos ||
-                          names.find("PACKML") != std::string::npos ||
-                          names.find("I_UNITSTATE") != std::string::npos;
+  // Other libraries have types of the same names, among them the next version of this one.
+  const auto is_its_own = [&](const std::string& name) {
+    return (name.starts_with("PML_") || name.starts_with("EPML") || name.starts_with("ST_PML") ||
+            name.starts_with("ST_PACKML")) &&
+           vendor_names().at("TC3_PACKML_V2").contains(name);
+  };
+  const bool has_packml =
+      std::ranges::any_of(mentions.all, is_its_own) && !wanted.contains("FB_PMLSTATEMACHINE");
   return has_packml ? text + paragraphs_in_use(vendors::packml_st, names) : text;
 }
 

@@ -60,6 +60,9 @@ class Reader {
       project_.attempt([&] { wire(entry.first, entry.second); });
     std::ranges::move(messages, std::back_inserter(inputs_));
     for (const Tag& tag : project_.controller.tags) warn_of_unwired(tag);
+    for (const auto& [key, program] : project_.programs) {
+      for (const Tag& tag : program.tags) warn_of_unwired(tag);
+    }
     plan_tasks(project_, std::move(inputs_), std::move(outputs_), tree_);
     for (const bool aliases : {true, false}) {
       declare_tags(project_.controller, aliases);

@@ -176,8 +176,11 @@ void Project::read_add_on(pugi::xml_node node) {
       fail(xml.position(parameter), "an InOut parameter cannot be an alias");
     Tag& tag = scope.tags.add(types.read_any_tag(parameter));
     tag.variable = "InOut:" + tag.name;
-    if (std::string objection = objection_to(*tag.type); !objection.empty() && !error)
-      error = {tag.position, std::move(objection), true};
+    std::string objection = objection_to(*tag.type);
+    if (objection.empty() || error) continue;
+    if (rules >= Level::k0_8 && tag.type->name.find(':') != std::string::npos)
+      objection += "; give a module's tag this type in the controller's `tags`, with its members";
+    error = {tag.position, std::move(objection), true};
   }
   read_routines(scope);
   if (!error) return;
@@ -191,7 +194,8 @@ void Project::read_tags(Scope& scope, const std::string& prefix) {
       Tag& tag = scope.tags.add(types.read_tag(node));
       tag.variable = prefix + tag.name;
       tag.is_connected = attribute(node, "TagType") == "Consumed" ||
-                         (attribute(node, "Class") == "Safety" && !left_out_.empty());
+                         (!left_out_.empty() && (attribute(node, "Class") == "Safety" ||
+                                                 attribute(scope.node, "Class") == "Safety"));
       refuse_each(node.child("AlarmConditions"), "AlarmCondition",
                   "alarms on tags are not supported; raise them in the SCADA system");
       if (attribute(node, "Usage") == "InOut")

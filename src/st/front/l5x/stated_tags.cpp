@@ -28,7 +28,8 @@ struct Part {
 
 Part& follow(Part& all, const Expression& path, Position position) {
   if (path.form == Form::name) return all.part(path.text, position);
-  Part& whole = follow(all, path.operands.at(0), position);
+  if (path.operands.empty()) refuse(position, "expected a tag");
+  Part& whole = follow(all, path.operands[0], position);
   if (path.form == Form::member) return whole.part(path.text, position);
   const auto index = parse_number<std::uint16_t>(path.operands.back().text);
   if (path.form != Form::index || path.operands.size() != 2 || !index)
@@ -49,7 +50,12 @@ const DataType& type_of(const Part& part, const std::string& path, Types& types)
     if (type.is(Shape::unknown)) refuse(part.position, "there is no type {}", part.type);
     return type;
   }
-  if (!part.type.empty() || (part.count > 0 && part.parts.size() > 1))
+  const bool is_named = part.type.find(':') != std::string::npos;
+  if (is_named) {
+    const DataType& known = types.find(part.type, part.position);
+    if (!known.is(Shape::unknown)) return known;
+  }
+  if ((!part.type.empty() && !is_named) || (part.count > 0 && part.parts.size() > 1))
     refuse(part.position, "the entries for {} do not agree on what it is", path);
   if (part.count > 0) {
     return types.array_of(type_of(part.parts[0], path + ":Element", types),
@@ -59,7 +65,13 @@ const DataType& type_of(const Part& part, const std::string& path, Types& types)
   members.reserve(part.parts.size());
   for (const Part& each : part.parts)
     members.push_back({each.name, &type_of(each, path + ':' + each.name, types), each.position});
-  return types.structure_of(path, std::move(members), /*is_exact=*/false);
+  return types.structure_of(is_named ? part.type : path, std::move(members), /*is_exact=*/false);
+}
+
+void merge(Part& into, const Part& other) {
+  if (into.type.empty()) into.type = other.type;
+  into.count = std::max(into.count, other.count);
+  for (const Part& each : other.parts) merge(into.part(each.name, each.position), each);
 }
 
 /// Such as Local:1:I or Drive:O1.
@@ -75,13 +87,12 @@ bool is_of_module(const std::string& tag) {
 
 Wiring::Wiring(std::string_view text) {
   text = trimmed(text);
-  const std::size_t colon = text.find(':');
-  if (colon != std::string_view::npos) {
+  if (text.starts_with('%')) {
+    const std::size_t colon = std::min(text.find(':'), text.size());
     address = upper(trimmed(text.substr(0, colon)));
-    type = upper(trimmed(text.substr(colon + 1)));
-  } else {
-    (text.starts_with('%') ? address : type) = upper(text);
+    text.remove_prefix(std::min(colon + 1, text.size()));
   }
+  type = upper(trimmed(text));
 }
 
 Position position_of(Project& project, const std::string& path, const std::string& value) {
@@ -109,7 +120,11 @@ void add_stated_tags(Project& project, const Dialect& dialect) {
       if (!type.empty()) part.type = type;
     });
   }
-  for (const Part& tag : all.parts) {
+  for (Part tag : all.parts) {
+    // Tags that name one type of module have the members that any of them states.
+    for (const Part& other : all.parts) {
+      if (tag.type.find(':') != std::string::npos && other.type == tag.type) merge(tag, other);
+    }
     project.attempt([&] {
       project.controller.tags.add({.name = tag.name,
                                    .type = &type_of(tag, tag.name, project.types),

@@ -6,7 +6,7 @@
 
 namespace vplc::st::logix {
 
-/// A value of `tags`: "%ID4", "%ID4 : REAL" or "REAL".
+/// A value of `tags`: "%ID4", "%ID4 : REAL", or a type by itself.
 struct Wiring {
   explicit Wiring(std::string_view text);
 

@@ -235,7 +235,7 @@ const DataType& Types::structure_of(const std::string& name, std::vector<Tag> me
   DataType& type = types_.emplace_back(DataType{.name = name, .is_exact = is_exact});
   for (Tag& member : members) append(type, std::move(member));
   type.size = align_up(type.size, type.alignment);
-  return *(known_[" " + upper(name)] = &type);
+  return *(known_[upper(name)] = &type);
 }
 
 /// It lacks the members by which a program sends a message elsewhere, since no link could follow.
