@@ -33,11 +33,16 @@ The order came from `vplc survey` on each project, and from reading the places t
 | 3 | Two robot cells in TwinCAT, with PackML | None. Commands took both cells through Aborted, Stopped, Idle, Execute, Held and Stopped, and the robot followed |
 | 7 | A pick-and-place unit in TwinCAT | None. Its `%I*` and `%Q*` need a `VAR_CONFIG` on a plant |
 | 9 | PackML in CODESYS's files | None |
-| 14 | The Logix process unit | A period of 2.5 ms. In 40,000 scans it had no fault, and its message timed out and was sent again every 30 s |
+| 14 | The Logix process unit | A period of 2.5 ms. In 40,000 scans it had no fault, and its message timed out and was sent again every 30 s. With its own simulation switched on, 24,000 scans ran its FBD with no fault. It also ran on three hosts |
 | 15 | A pallet handler, as one routine | Nine entries of `tags` |
 | 17 | A cooker, as one program | Three entries of `tags` |
 
 The filler (13) has 69 blockers in 275 places with its safety task left out, where it had 76 in 631, and 99% of its rungs are accepted. Nearly all the rest is of motion.
+
+## Other projects
+
+The same repositories hold 65 exports of Logix projects, programs and routines, of which 14 run with no settings. In 33 the code uses a module's tag that only `tags` can state, and in 8 an add-on instruction wants a drive's type, so a stated tag can now have one. Seven change a message's settings or send it from text. Of 76 PLCopen files of the pick-and-place unit and its like, 73 have no blocker.
+A survey of 2,400 damaged copies of an FBD export and a CFC found no crash. Reading for it showed that a wire out of an output reference was dropped in silence, and it is now refused.
 
 ## Fault routines
 
@@ -71,5 +76,6 @@ For CFC, two other public readers take the order of the list too, and in project
 
 - That project 7 needed charts inside actions. vplc had those. Its chart names two actions that were renamed, and nothing calls that chart, so TwinCAT never compiled it.
 - That its tasks were read. TwinCAT's PLCopen XML keeps them in `addData`, outside any configuration, and vplc passed them over in silence. That showed only because nothing could be called unused with no task.
+- That a type called `E_PMLState` is V2's. Project 2 has V3, and its survey listed dozens of missing values in place of three missing types. V2 now needs one of its own names.
 - That project 17 needed SFC and FBD. Its chart has one step, its diagram is empty, and nothing calls either.
 - That the manual in project 3 describes the library that it uses. The project has the member names of an earlier version, so both spellings are there.

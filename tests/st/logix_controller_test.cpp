@@ -274,6 +274,9 @@ TEST(LogixSheets, ALoopTakesTheLastScansValueWhereItIsMarked) {
   Machine machine(counting("0.Dest~1.SourceA"));
   EXPECT_EQ(machine.trace("Go", "TRUE TRUE FALSE TRUE", "copy.Dest"), "1.0 2.0 2.0 3.0");
   EXPECT_THAT(errors_of(counting("0.Dest>1.SourceA")), HasSubstr("this loop of wires needs one"));
+  const Project backwards{tags("x:DINT"),
+                          drawn(sheet({"ORef Operand='x'", "ORef Operand='x'"}, "0>1"))};
+  EXPECT_THAT(errors_of(backwards.text()), HasSubstr("a wire from the element ORef"));
 }
 
 TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {

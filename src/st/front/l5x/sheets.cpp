@@ -124,7 +124,8 @@ class Lowering::Sheets {
   Value output_of(const Link& link) {
     const auto& [from, pin] = sources_.at(&link);
     if (is(from->node, "IRef")) return tag_of(*from);
-    if (!is(from->node, "Block") && !is(from->node, "AddOnInstruction")) throw CompileError{};
+    if (!is(from->node, "Block") && !is(from->node, "AddOnInstruction"))
+      refuse(at_.here(), "a wire from the element {} is not supported", from->node.name());
     return at_.member_of(tag_of(*from), pin);
   }
 
