@@ -673,7 +673,7 @@ A model that made none of these changes read them.
 | `test_runs` stops the field, and expects "running on host03" in place of "needs host03" | The old refusal is gone with its feature there. But no test of real processes then showed the refusal that remains, so `test_absent_host` now has one |
 | `test_one_disk` resumes after a clean stop with no `--force` | Stricter. It reboots the field, since the controller would otherwise start by itself |
 | `wait_without_host3` leaves the field off, and `Resume.ItNamesEverySeatThatMayHaveAConfirmedWrite` resumes one host sooner | Gone with their feature. Both still demand a wait where one is due |
-| `Unattended.ItWaitsForAllButOneOfHostsThatBootMinutesApart` allows 5 s in place of 500 ms | The 3 s wait is the feature. **Slightly weaker:** it no longer shows a prompt restart once the last host is up |
+| `Unattended.ItWaitsForHostsThatBootMinutesApart` was renamed, and allowed 5 s in place of 500 ms. It has its name and limit back now | The 3 s wait is the feature. **Slightly weaker:** it no longer shows a prompt restart once the last host is up |
 | The expected failure `test_two_hosts_start_after_a_clean_stop` reboots the field | Rightly narrowed, since the other case is fixed and has a test |
 | `ForgetfulDisk.AStopThatTwoDisksHaveOutlivesTheRollbackOfEither` resumes with `starts` | As strict. Only the stored stop can then keep it stopped |
 | The repeat of a dropped stop loses its expected failure | Stricter. It demands the exit status and the message |

@@ -2,6 +2,40 @@
 
 In release 0.7.0, nothing ran after a power cut if one server of six did not boot, or after a clean stop if one of three did not. A resume needed every seat, so more seats made it less likely.
 The rules are now in [the protocol](../docs/internals/protocol.md#starting), and the model is `spec/absent`.
+The first design, which the sections from [Writes](#writes) on describe, could lose a confirmed write. The next section has what replaced it.
+
+## A silent host and an old disk
+
+Release 0.7.0 promised that confirmed writes survive any crashes and one disk that is put back. The first design took that disk and the silent host as one fault, and lost a write when both came.
+An outside check showed it, and the model had it as a limit.
+
+**Why three or four seats cannot have both.** Two hosts of three or four may confirm a write, as the manual of 0.7.0 says. Copy the disk of b at time T. In one history the site loses power at T, and c does not boot.
+In the other, all but b and c fail at T, those two confirm a write, the site loses power, and b's copy is put back. The disks that answer are the same. `limit-trusted-and-old` and `limit-four-and-old` are these histories.
+With five seats, half are three, and a write needed their answers already. It now needs a third one's disk too, and then one of the three is always left to tell.
+
+| Option | Result |
+|---|---|
+| The third disk gets every write while its host is up, and the two record when it is not | This was there already, as receipts. The record is on the two disks, so the copy lacks it. It narrows the copy to some seconds around the third's end, or to an outage, which is when backups are taken |
+| A majority records which pair may write | With three seats the pair is the majority. With four it covers deaths one by one, but not two at once, as of a room |
+| Four seats refuse writes on two disks | Not built. It would let them spare a seat, but the loss of one room of two would refuse every write and block healing |
+| Couplers as the third record of a write | No proof. They forget in a power cut, and two hosts may write while cut off from them |
+| See locally that the log was put back, by its inode and times | Not built. Release 0.5.0 did, and a snapshot of the volume defeats it. No counter outside the disk is there on every server |
+| A witness's disk | It is a seat like any other, so two rooms of two and a witness are five |
+| **Five seats spare one, and fewer need the operator's word** | Built. The word is `--force` for one resume, or `trust_disks` for the plant |
+
+The price with five seats is that a write stays unconfirmed while only two disks work, where 0.7.0 confirmed it after 250 ms. That takes three hosts dead or with failed disks, of five, and four of six.
+
+Three more holes of the same kind closed with it.
+
+| Hole | Now | Model |
+|---|---|---|
+| A partner vouched for a host that restarted beside a dead one. After a forced resume and a disk put back, the old run then confirmed writes | Deleted. With `trust_disks` a whole log vouches for itself, which also covers a host that left before the dead one, and named tokens | `limit-trusted-log` |
+| A coupler vouched for a clean end though it had been out of reach during a later start, or a hold | That start waits for the third disk or a coupler's promise. A hold needs all three. All segments must have stayed on | `absent-no-promise`, `absent-unwary-hold` |
+| A witness's mark replaced its receipt for two disks, which could then both go back with only a stop to show for it | A resume needs a state with the mark's cycle | `confirm-witness-mark` |
+
+At first only a seat with the final state asked for all three, and both disks had to have that state. But a run ends with one standby, so two missing hosts in three would have held up the start.
+
+A restart also waits if fewer than half of the disks ended together. Hosts that went one by one leave a last one, which may have run on for any time.
 
 ## Writes
 
@@ -61,19 +95,15 @@ Named tokens [still wait](bugs/kb23-restart-beside-dead-host-stops-tokens.md). T
 
 ## What is given up
 
-Release 0.7.0 lost no write to one old disk, however many hosts were down, since it waited for all. Now a silent host and an old disk together can cost a write, if all of this holds:
+No confirmed write or stop, unless the description has `trust_disks = true` and a disk is put back all the same.
 
-- Those two were the write's only disks, and no other that answers has its receipt.
-- No coupler that stayed on shows the later run.
-- An operator resumes, or the controller may restart.
-
-No rule can avoid that and still go on: the disks that answer are exactly as after an ordinary power cut. `limit-silent-and-old` and `limit-restart-and-old` are these histories.
-A start on a coupler's word has two narrower ones, in which that coupler was out of reach for a time. Two seats then confirmed a hold, or made a run whose start the third had answered but not recorded.
+Other retained values can be older than a second. Five hosts of six fail together, the sixth runs on, and later fails and stays down. The five disks are then exactly as after an ordinary power cut, in which a restart has to go on.
+Release 0.7.0 waited in both cases.
 
 ## A second reading
 
 A model tester read these arguments against the code, and ran about 70 random stops and power cuts on real processes, each with one host missing. Some were in a roll from 0.7.0.
-No controller with three seats or more lost a confirmed write or stop. Two histories went beyond what the manual said, and it now names them.
+No controller with three seats or more lost a confirmed write or stop. That was of the first design. Two histories went beyond what the manual said, and led to the second.
 
 - The old disk and the silent host need not come at once. With c down, a and b confirmed a write. After a power cut all three were up, and b's disk was put back while the controller was lost. Then a died, and a plain resume went on without the write. Only a run repairs an old disk.
 - The host that outlived the others has more than unsaved stops. After two crashes, a ran alone for 25 s, and the site lost power. A restart without a took a retained count back by those 25 s, where 0.7.0 waited. No disk that answers can show that either.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 72
+## Open: 69
 
 ### Access
 
@@ -63,7 +63,6 @@
 - [After a clean stop, three hosts start only together](clean-start-needs-every-host.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
-- [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)
@@ -72,7 +71,6 @@
 
 ### Status and history
 
-- [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 
 ### Takeovers
@@ -103,7 +101,6 @@
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
-- [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
 ## Assumed: 8
@@ -122,7 +119,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 751
+## Closed: 754
 
 ### Access
 
@@ -707,6 +704,7 @@
 - [A host exits with 0 though a controller will need a resume](failed-shutdown-exits-with-0.md)
 - [A fault reached the disks up to 0.6 s late](fault-is-saved-late.md)
 - [The resume of a fault sets `LOST_SCANS()` to 0](fault-resume-forgets-lost-scans.md)
+- [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
 - [A forced resume succeeded, and the program never ran](forced-resume-beside-a-doubted-log.md)
 - [Another plant's disk brought its program and its tokens](foreign-disk-brings-more-than-its-log.md)
 - [Another plant's disk won a resume over two good ones](foreign-disk-wins-a-resume.md)
@@ -792,6 +790,7 @@
 - [A fault's event named the line of an older source](fault-event-has-old-line.md)
 - [Firewall hides a dead network](firewall-hides-a-dead-network.md)
 - [Folded events took another kind's name](folded-events-change-kind.md)
+- [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
 - [A controller's history hid every fault after the first](history-hides-later-faults.md)
 - [The history repeats an address](history-repeats-an-address.md)
 - [`vplc status` took over a second, and showed a slow host as down](kb32-slow-status.md)
@@ -896,6 +895,7 @@
 - [Standbys are blamed for couplers that are off](standbys-blamed-for-couplers-that-are-off.md)
 - [Both standbys claimed at once when their primary's host came straight back](standbys-claim-at-once.md)
 - [After a stall, a host gave a status as old as the stall](status-as-old-as-a-stall.md)
+- [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)
 - [A stop does not reach couplers while the program waits for a standby](stop-in-a-wait-for-a-standby.md)
 - [A controller that could never go on stayed `unknown`](stuck-copy-is-unknown-for-good.md)
 - [One trip was counted in every halted scan](trip-counts-in-every-halted-scan.md)

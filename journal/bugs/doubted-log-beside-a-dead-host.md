@@ -3,7 +3,7 @@
 - **Ids.** J51
 - **State.** Open.
 
-**Fixed where a coupler answers,** by [doubting every log](../doubted-disks.md). Where none does, [its partner vouches](../one-missing-server.md#a-restart-beside-a-dead-host) for a host that left after the dead one. It is open for one that left before, or has a new disk: `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersIfAHostDiedDuringARestart`. The rest describes release 0.5.0.
+**Fixed where a coupler answers,** by [doubting every log](../doubted-disks.md). Where none does, [no rule can tell](../one-missing-server.md#a-silent-host-and-an-old-disk) a sound log from one that has forgotten a forced resume, so it takes `trust_disks`. It is open without that, and for a new disk: `KnownBugTakeover.AControllerWhoseCouplersAreOffAnswersIfAHostDiedDuringARestart`. The rest describes release 0.5.0.
 
 **Narrowed.** A `chown` or `chmod` after a clean stop no longer does it.
 

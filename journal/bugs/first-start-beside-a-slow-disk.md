@@ -1,7 +1,8 @@
 # A first start beside a slow disk can end as lost
 
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a change that read the simulated clock once more, which made `ForgetfulDisk.AnyOneThatSurvivesShowsThatAFirstRunBegan` fail.
 - **How it showed.** Three formatted hosts boot together, and one disk takes up to a second. In 3 seeds of 200, one seat says `lost` and nothing runs for the 30 s that were tried.
-- **Cause.** Not traced. The guess is that two seats begin a start at once, each with a birth of its own, and that one forgets having abandoned its start when it agrees to the other's.
-- **Test.** `KnownBugFirstStart.ASlowDiskOnlyDelaysIt`.
+- **Cause.** The test, which wiped and restarted all hosts in no time. A coupler's answer to the run before was still on its way, and rightly told a seat that the controller had run. The slow disk had no part in it.
+- **Fix.** The test lets a millisecond pass. The first guess was that two seats began a start at once, and that one forgot having abandoned its own. A rule against that changed nothing, and was taken out.
+- **Test.** `FirstStart.ASlowDiskOnlyDelaysIt`.

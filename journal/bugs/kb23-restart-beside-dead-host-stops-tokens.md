@@ -40,4 +40,6 @@ Any attempt must pass tests/e2e/access/test_token_absence.py, which has the firs
 
 The last was not built. To cover a server's reboot, every `revoke` beside a dead host would take minutes, just when a leaked token must be known to be gone.
 
+**With `trust_disks = true`** the operator gives up the second of the three things, old disks. Two hosts of three whose lists are not blank then suffice: `test_nor_is_it_where_disks_are_trusted`.
+
 **Test.** `TrustTest.test_it_is_not_needed_after_a_restart_beside_a_dead_host` in tests/e2e/access/test_token_lists.py is expected to fail.

@@ -1,7 +1,8 @@
-/* Starts and resumes beside one silent seat: src/replica/start/evidence.cpp and Starter::conclude.
- * One run is live at a time, and a start is one step. ../runs has what happens amid one.
+/* Starts and resumes beside one silent seat: src/replica/start/evidence.cpp, Starter::judge_absence
+ * and Receipts::outlasts_a_host. One run is live at a time, and a start is one step. ../runs has
+ * what happens amid one. A resume that is not refused may also be an unattended restart.
  *
- * RESTARTS is `after_power_loss = "restart"`. Each NO_... setting takes one rule out. */
+ * TRUSTS is `trust_disks = true`. Each NO_... setting takes one rule out. */
 
 #ifndef SEATS
 #define SEATS 3
@@ -15,7 +16,12 @@
 #ifndef SILENT
 #define SILENT 1
 #endif
+#ifndef CHANGES
 #define CHANGES 2
+#endif
+#ifndef ENDS
+#define ENDS 1 /* Whether a run may end cleanly. */
+#endif
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define BIT(n) (1 << (n))
@@ -23,23 +29,37 @@
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define ALL (BIT(SEATS) - 1)
 #define NOBODY SEATS
+#define REBOOTED 0
+
+#ifdef TRUSTS
+#define SPARES_ONE true
+#else
+#define SPARES_ONE (SEATS >= 5)
+#endif
+#ifdef NO_THIRD_DISK
+#define NEEDS_THIRD false
+#else
+#define NEEDS_THIRD (SEATS >= 5)
+#endif
 
 /* Only scans with a write or a stop get a number, and the last of a run. */
-typedef Disk { byte known; byte of_run; byte stored; bool final; byte receipt; byte named }
+typedef Disk {
+  byte known; byte of_run; byte stored; bool final; byte receipt; byte named; bool hold
+}
 Disk disk[SEATS], old;
 byte copied = NOBODY, put_back;
 byte run_now = 1, scan = 1, changes;
 bool running = true;
-byte coupler_run = 1;  /* The latest that it has obeyed. 0 once it has rebooted. */
-byte confirmed;        /* The latest write or stop that two disks had. */
-bool has_receipt;
-bool keeps_change = true, runs_from_last = true;
-byte chosen;
-hidden byte i, j, newest, latest, bad, is_clean, may_go, unasked;
+byte coupler_run = 1;  /* The latest that it has heard of. */
+byte confirmed;        /* The latest write or stop that was confirmed. */
+bool is_held;          /* A hold has been confirmed. */
+bool keeps_change = true, keeps_hold = true;
+byte chosen, recorded;
+hidden byte i, j, newest, latest, bad, holds, is_ahead, is_clean, is_vouched, may_go;
 
 inline copy(to, from) {
   to.known = from.known; to.of_run = from.of_run; to.stored = from.stored; to.final = from.final;
-  to.receipt = from.receipt; to.named = from.named
+  to.receipt = from.receipt; to.named = from.named; to.hold = from.hold
 }
 
 inline store(seats, ends) {
@@ -50,17 +70,17 @@ inline store(seats, ends) {
        disk[i].known = run_now; disk[i].of_run = run_now; disk[i].stored = scan; disk[i].final = ends
     :: else
     fi
-  }
+  };
+  skip
 }
 
 inline confirm(pair, third) {
   changes++;
   store(pair, false);
   confirmed = scan;
-  has_receipt = (third) != 0;
   for (i : 0 .. SEATS - 1) {
     if
-    :: HAS(third, i) -> disk[i].known = run_now; disk[i].receipt = scan; disk[i].named = pair
+    :: HAS(third, i) -> disk[i].receipt = scan; disk[i].named = pair
     :: else
     fi
   };
@@ -69,16 +89,19 @@ inline confirm(pair, third) {
 
 inline survey(heard) {
   newest = NOBODY;
-  latest = 0;
-  bad = 0;
+  latest = 0; bad = 0; holds = 0; is_ahead = false;
+  for (i : 0 .. SEATS - 1) {
+    if
+    :: HAS(heard, i) && (newest == NOBODY || disk[i].stored > disk[newest].stored) -> newest = i
+    :: else
+    fi
+  };
   for (i : 0 .. SEATS - 1) {
     if
     :: HAS(heard, i) ->
        latest = MAX(latest, disk[i].known);
-       if
-       :: newest == NOBODY || disk[i].stored > disk[newest].stored -> newest = i
-       :: else
-       fi;
+       holds = holds | disk[i].hold;
+       is_ahead = is_ahead || disk[i].receipt > disk[newest].stored;
        for (j : 0 .. SEATS - 1) {
          if
          :: HAS(heard & disk[i].named, j) && MAX(disk[j].stored, disk[j].receipt) < disk[i].receipt ->
@@ -89,59 +112,68 @@ inline survey(heard) {
     :: else
     fi
   };
-  is_clean = disk[newest].final && latest <= disk[newest].of_run && coupler_run <= disk[newest].of_run;
+  is_clean = disk[newest].final && latest <= disk[newest].of_run && !is_ahead;
+  is_vouched = SEATS == 3 && is_clean && coupler_run <= disk[newest].of_run;
+#ifndef NO_COUPLER
+  is_vouched = is_vouched && coupler_run != REBOOTED;
+#endif
 #ifdef NO_SOUND_DISKS
-  may_go = true;
-#else
-  may_go = heard == ALL || bad == 0;
+  bad = 0;
+  is_ahead = false;
 #endif
-#if defined(RESTARTS)
-  unasked = true
-#elif defined(NO_COUPLER)
-  unasked = is_clean
-#else
-  unasked = is_clean && (heard == ALL || coupler_run != 0)
-#endif
+  may_go = heard == ALL || (bad == 0 && !is_ahead && (SPARES_ONE || is_vouched))
 }
 
-/* A start that needs an operator begins stopped, and says which host was silent. */
+/* A majority records it. Beside a silent seat all do that answer, and it fences the coupler. */
 inline start(heard) {
   survey(heard);
   if
   :: may_go ->
-     keeps_change = disk[newest].stored >= confirmed ||
-                    (put_back > 0 && heard != ALL && !has_receipt);
-#ifdef NO_EXCUSE
      keeps_change = disk[newest].stored >= confirmed;
-#endif
-     runs_from_last = !unasked || disk[newest].stored >= confirmed;
      assert(keeps_change);
-     assert(runs_from_last);
-     /* A loss that is excused ends the history. */
-     run_now = (disk[newest].stored >= confirmed -> run_now + 1 : STARTS + 1);
-     running = disk[newest].stored >= confirmed;
-     for (i : 0 .. SEATS - 1) { disk[i].known = (HAS(heard, i) -> run_now : disk[i].known) };
+     keeps_hold = holds || !is_held;
+     assert(keeps_hold);
+     /* A run that begins stopped ends the history. */
+     running = !holds;
+     run_now = (holds -> STARTS + 1 : run_now + 1);
+     for (i : 0 .. SEATS - 1) { disk[i].known = (HAS(recorded, i) -> run_now : disk[i].known) };
 #ifndef NO_FENCE
      coupler_run = (heard != ALL -> run_now : coupler_run);
+#endif
+#ifndef NO_PROMISE
+     coupler_run = (SEATS == 3 && is_clean && recorded != ALL && heard == ALL && coupler_run != REBOOTED ->
+                    run_now : coupler_run);
 #endif
      skip
   :: else
   fi
 }
 
+inline take_hold(seats) {
+  for (i : 0 .. SEATS - 1) { disk[i].hold = disk[i].hold || HAS(seats, i) };
+#if defined(NO_WARY_HOLD) || defined(TRUSTS)
+  is_held = true
+#else
+  is_held = seats == ALL || SEATS != 3 || coupler_run == REBOOTED
+#endif
+}
+
 proctype Seat(byte s) {
   do
-  /* It is the third disk of a change. */
+  /* It is the third disk of a change, unless it is one of the two. */
   :: atomic { running && changes < CHANGES ->
        select (chosen : 1 .. ALL);
        d_step {
          if
-         :: COUNT(chosen) == 2 -> confirm(chosen, BIT(s) & ~chosen)
+         :: COUNT(chosen) == 2 && !(NEEDS_THIRD && HAS(chosen, s)) -> confirm(chosen, BIT(s) & ~chosen)
          :: else
          fi;
          chosen = 0 } }
-  :: d_step { copied == NOBODY && put_back < BACK -> copied = s; copy(old, disk[s]) }
+  /* Seats are alike, so it is enough that the first goes back. */
+  :: d_step { s == 0 && copied == NOBODY && put_back < BACK -> copied = s; copy(old, disk[s]) }
   :: d_step { copied == s && put_back < BACK && !running -> put_back++; copy(disk[s], old) }
+  /* All answer, and it does not record the start. */
+  :: d_step { !running && run_now <= STARTS -> recorded = ALL & ~BIT(s); start(ALL); recorded = 0 }
   od
 }
 
@@ -153,21 +185,24 @@ init {
   };
   do
   :: running = false
-  :: coupler_run = 0
+  :: coupler_run = REBOOTED
   :: d_step { running -> coupler_run = run_now }
-  :: atomic { running ->
+  :: atomic { ENDS && running ->
        select (chosen : 1 .. ALL);
-       d_step {
-         if
-         :: COUNT(chosen) == 2 -> store(chosen, true); running = false
-         :: else
-         fi;
-         chosen = 0 } }
+       d_step { store(chosen, true); running = false; chosen = 0 } }
   :: atomic { !running && run_now <= STARTS ->
        select (chosen : 1 .. ALL);
        d_step {
          if
-         :: COUNT(chosen) + SILENT >= SEATS -> start(chosen)
+         :: COUNT(chosen) + SILENT >= SEATS -> recorded = chosen; start(chosen); recorded = 0
+         :: else
+         fi;
+         chosen = 0 } }
+  :: atomic { ENDS && !running && !is_held && run_now <= STARTS ->
+       select (chosen : 1 .. ALL);
+       d_step {
+         if
+         :: 2 * COUNT(chosen) > SEATS -> take_hold(chosen)
          :: else
          fi;
          chosen = 0 } }

@@ -3,7 +3,8 @@
  * seat may become its standby, or cease to be. The site loses power once, and some disks then get
  * an older copy.
  *
- * RESTARTS is `after_power_loss = "restart"`. Each NO_... setting takes one rule out. */
+ * RESTARTS is `after_power_loss = "restart"`. With WITNESS the last seat never has a copy, and gets
+ * the mark too. Each NO_... setting takes one rule out. */
 
 #ifndef SEATS
 #define SEATS 3
@@ -34,7 +35,7 @@ byte copied_in;        /* When the copy of seat 0 was taken, and whether it had 
 bool was_marked;
 bool keeps_write = true, keeps_stop = true;
 hidden Disk found[SEATS];
-hidden byte i, j, newest, gone_back, holders, doubts;
+hidden byte i, j, newest, gone_back, holders, doubts, lacks_marked;
 
 inline copy(to, from) { to.stored = from.stored; to.receipt = from.receipt; to.named = from.named }
 
@@ -62,6 +63,12 @@ inline keep(s, receipt_cycle, names) {
 
 #ifndef IS_ASSUMED_AWAY
 #define IS_ASSUMED_AWAY false
+#endif
+
+#ifdef WITNESS
+#define IS_WITNESS(s) (s == SEATS - 1)
+#else
+#define IS_WITNESS(s) false
 #endif
 
 #ifdef NO_THIRD_SEAT
@@ -101,7 +108,12 @@ inline resume() {
 #ifdef RESTARTS
   doubts = false;
 #endif
-  keeps_write = COUNT(gone_back) >= 2 || newest >= written;
+#ifdef NO_MARKED_STATE
+  lacks_marked = false;
+#else
+  lacks_marked = COUNT(found[SEATS - 1].named) == 1 && found[SEATS - 1].receipt > newest;
+#endif
+  keeps_write = COUNT(gone_back) >= 2 || lacks_marked || newest >= written;
   keeps_stop = gone_back != 0 || doubts || newest >= stopped || IS_ASSUMED_AWAY;
   assert(keeps_write);
   assert(keeps_stop)
@@ -111,6 +123,7 @@ proctype Seat(byte s) {
   do
   :: d_step { s == 0 || s == standby -> disk[s].stored = cycle }
   :: d_step { keep(s, sent, sent_names) }
+  :: d_step { IS_WITNESS(s) && disk[0].named == BIT(0) -> keep(s, disk[0].receipt, BIT(0)) }
   :: d_step { disk[s].receipt > kept && COUNT(disk[s].named | BIT(s)) >= 3 -> kept = disk[s].receipt }
   :: d_step { !HAS(copied, s) && COUNT(copied) < BACK && MAY_COPY(s) ->
        copied = copied | BIT(s);
@@ -121,10 +134,10 @@ proctype Seat(byte s) {
        copy(old[s], disk[s]) }
 #ifdef STOPS
   /* A marked copy and the stop fall in one spell with no standby. */
-  :: d_step { s != 0 && !was_marked && stopped == 0 && (!HAS(copied, 0) || standby != ALONE) ->
+  :: d_step { s != 0 && !IS_WITNESS(s) && !was_marked && stopped == 0 && (!HAS(copied, 0) || standby != ALONE) ->
        standby = s }
 #else
-  :: d_step { s != 0 -> standby = s }
+  :: d_step { s != 0 && !IS_WITNESS(s) -> standby = s }
 #endif
   od
 }

@@ -230,6 +230,13 @@ proctype Host(byte s) {
        i = 0;
        partial = partial & ~BIT(s) }
 
+#ifdef OWN_WORD
+  /* With `trust_disks` a log that is not empty needs nobody's word. A partner that vouches for a
+   * log which looks as it did when the two parted comes to the same. */
+  :: d_step { HAS(partial, s) && seat[s].known != NONE -> partial = partial & ~BIT(s) }
+  :: d_step { FORGETS == 0 && !HAS(partial, s) -> seat[s].copy = NONE; partial = partial | BIT(s) }
+#endif
+
   /* Its part in a resume. */
   :: d_step { resuming && agreed == 0 && !fenced ->
        reported = reported | BIT(s);

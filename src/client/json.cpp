@@ -148,6 +148,7 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
   if (seat.status.counted != 0) json["counted"] = seat.status.counted;
   if (seat.status.seats_changing) json["seats_changing"] = true;
+  if (seat.status.seats_to_change) json["seats_to_change"] = true;
 }
 
 void from_json(const Json& json, SeatReport& seat) {
@@ -168,6 +169,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
   take_if_present(json, "counted", seat.status.counted);
   take_if_present(json, "seats_changing", seat.status.seats_changing);
+  take_if_present(json, "seats_to_change", seat.status.seats_to_change);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "silent_links", seat.silent_links);
@@ -386,7 +388,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.lacks_witness) json["lacks_witness"] = true;
   if (has_lone_stop(controller, status)) json["stop_on_one_disk"] = true;
   if (status.stops_with_rack) json["stops_with_rack"] = *status.stops_with_rack;
-  if (status.seats_changing) json["seats_changing"] = true;
+  if (status.seats_changing || status.seats_to_change) json["seats_changing"] = true;
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);
   put_unless_empty(json, "maybe_locked_couplers", status.maybe_locked_couplers);

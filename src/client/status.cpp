@@ -80,6 +80,7 @@ ControllerStatus believe_primary(const plant::Controller& controller, const Witn
   status.witness_seats = seat.witnesses;
   status.counted_seats = seat.counted;
   status.seats_changing = seat.seats_changing;
+  status.seats_to_change = seat.seats_to_change;
   status.lacks_inputs = seat.lacks_inputs;
   status.lacks_witness = seat.lacks_witness;
   status.outputs_unknown = seat.outputs_unknown;

@@ -199,6 +199,7 @@ struct ControllerStatus {
   /// As in its primary's replica::SeatStatus. 0 with no primary, or one of release 0.7.0.
   std::uint8_t counted_seats = 0;
   bool seats_changing = false;
+  bool seats_to_change = false;
   StandIns stand_ins;
   /// The one in force. Only if no host tells it, it is the description's.
   Duration period{};

@@ -95,7 +95,9 @@ bool TokenRound::is_conclusive(const plant::Plant& plant, const Registrars& regi
   }
   // A host that has not caught up may have lost what it once confirmed, so one more is needed.
   const std::size_t heard = count(registrars);
-  return heard >= std::min(quorum + 1, registrars.hosts.size()) &&
+  const bool is_trusted =
+      plant.trusts_disks && plant.hosts.size() == 3 && count(registrars, &TokenNews::blank) == 0;
+  return heard >= std::min(quorum + (is_trusted ? 0 : 1), registrars.hosts.size()) &&
          heard - count_emptied(*this, plant, registrars) >= quorum;
 }
 

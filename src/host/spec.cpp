@@ -58,6 +58,7 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
       .terms = terms_of(plant, described),
       .past = plant.past_of(described),
       .level = plant.level,
+      .trusts_disks = plant.trusts_disks,
   };
 }
 

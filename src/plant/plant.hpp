@@ -234,6 +234,11 @@ struct Plant {
   Level level = kNewestLevel;
   /// How long a host is gone before others take its seats.
   Duration heal_after = std::chrono::minutes(10);
+  /// The operator's word that no disk is put back to an older copy while another host is away. Two
+  /// hosts of three, or three of four, then go on without the last. It is off because such a copy
+  /// would then lose confirmed writes unseen. Turn it on where a small plant must start unattended,
+  /// and nobody restores servers from snapshots. See journal/one-missing-server.md.
+  bool trusts_disks = false;
 
   [[nodiscard]] Past past_of(const Controller& controller) const;
   /// For Past::founding, of seats with these hosts. An empty name stands for none.

@@ -36,6 +36,8 @@ struct Provenance {
   /// The plant's, as of that revision.
   Level level = Level::k0_7;
   std::optional<Tuning> tuning;
+  /// In place of Spec::trusts_disks.
+  std::optional<bool> trusts_disks;
 };
 
 /// A program with the initial values of one controller, the couplers that it drives, and its

@@ -107,6 +107,8 @@ struct OnDisk {
   std::uint32_t revision = 0;
   wire::Pedigree pedigree;
   std::uint64_t move = 0;
+  Level stored_level = Level::k0_7;
+  /// That of the log.
   Level level = Level::k0_7;
 };
 

@@ -242,7 +242,6 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
     take(Turn::yield);
   }
   take(std::get<Follower>(role_).on_sync(sync, arrived));
-  hear_partner(wire::seat_of(sync.epoch));
   in_run_ = true;
   if (starter_.active() && live()) starter_.rest();
   resign_if_departing();
@@ -264,14 +263,8 @@ void Seat::resign_if_departing() {
   if (was_rival && !copy_->has_base()) resignation_.begin_repeats(context_.now());
 }
 
-void Seat::hear_partner(SeatIndex seat) {
-  if (copy_ && copy_->has_base() && storage_.is_current())
-    last_pair_.hear(seat, copy_->roster(), copy_->held.cycle);
-}
-
 void Seat::on(const wire::Ack& ack, Instant arrived) {
   context_.note_heard(ack.seat, arrived);
-  hear_partner(ack.seat);
   if (auto* primary = std::get_if<Primary>(&role_)) take(primary->on_ack(ack, arrived));
 }
 
@@ -369,7 +362,7 @@ void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
 
 void Seat::consider_restart() {
   // An idle seat may be the only one with the state that a start which never ran was to begin from.
-  if ((starter_.restarts_unasked() || storage_.idle()) && !live()) starter_.wake();
+  if ((restarts_unasked(context_) || storage_.idle()) && !live()) starter_.wake();
 }
 
 bool Seat::agrees_to(const wire::Survey& survey) const {
@@ -410,8 +403,7 @@ void Seat::report_to(const wire::Survey& survey) {
   disk.receipt = start.receipt;
   disk.pedigree = start.pedigree;
   disk.stored_pedigree = storage_.stored_pedigree();
-  const bool obeyed = (is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle)) ||
-                      (last_pair_.vouches_for(survey.seat) && storage_.is_current() && live());
+  const bool obeyed = is_primary() && copy_->tenure.was_obeyed_since(survey, copy_->held.cycle);
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = is_busy_for(survey.seat),
@@ -450,7 +442,6 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   // It has another set of hosts in mind, and may have another's number.
   if (report.disk.move != context_.spec.past.move) return;
   starter_.on_report(report);
-  last_pair_.on_report(report, is_kin);
   if (const std::optional<wire::Report> other = recall_.on_report(report, live())) {
     drop_copy();
     storage_.adopt(
@@ -651,6 +642,7 @@ void Seat::submit(Request& request) {
     if (live() || starter_.recording()) return request.finish(Outcome::running);
     if (copy_ && copy_->has_base() && copy_->ledger().final == 0)
       return request.finish(Outcome::busy);
+    request.lacks_receipt = starter_.may_start_on_couplers_word();
     return request.finish(is_saved ? Outcome::done : Outcome::not_saved);
   }
   if (request.kind == Request::Kind::restart) {

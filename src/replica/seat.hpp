@@ -11,7 +11,6 @@
 #include "replica/roles/follower.hpp"
 #include "replica/roles/primary.hpp"
 #include "replica/roles/resignation.hpp"
-#include "replica/start/last_pair.hpp"
 #include "replica/start/recall.hpp"
 #include "replica/start/starter.hpp"
 
@@ -80,7 +79,6 @@ class Seat {
   /// The controller may be lost. Only the seat with the newest state restarts it, so each must
   /// look.
   void consider_restart();
-  void hear_partner(SeatIndex seat);
   [[nodiscard]] bool is_busy_for(SeatIndex asker) const;
   [[nodiscard]] bool agrees_to(const wire::Survey& survey) const;
   void report_to(const wire::Survey& survey);
@@ -126,7 +124,6 @@ class Seat {
   std::uint32_t lost_scans_ = 0;
   bool unattended_ = false;
   Recall recall_;
-  LastPair last_pair_{context_};
 };
 
 }  // namespace vplc::replica

@@ -89,6 +89,8 @@ struct Spec {
   Past past;
   /// The plant's, until a revision says otherwise.
   Level level = kNewestLevel;
+  /// The same for plant::Plant::trusts_disks.
+  bool trusts_disks = false;
 };
 
 }  // namespace vplc::replica

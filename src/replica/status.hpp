@@ -140,6 +140,8 @@ struct SeatStatus {
   /// The seats that count in majorities, and whether one is coming or going.
   std::uint8_t counted = 0;
   bool seats_changing = false;
+  /// Its layout wants others.
+  bool seats_to_change = false;
   /// Its program has not run since the run began, when only retained values came along.
   bool unrun = false;
 

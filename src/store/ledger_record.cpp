@@ -36,6 +36,7 @@ void for_each_number(auto& ledger, auto&& visit) {
   field(21, ledger.move, kEightBytes);
   field(22, ledger.obeyed, std::integral_constant<std::size_t, 128>());
   field(23, ledger.given_up, std::integral_constant<std::size_t, 64>());
+  field(24, ledger.level, kOneByte);
   field(15, ledger.lost_scans, kEightBytes);
   field(16, ledger.unrun, kEightBytes);
   // Without the forces themselves.

@@ -60,6 +60,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   on_disk_.revision = ledger.revision;
   on_disk_.pedigree = ledger.pedigree;
   on_disk_.move = ledger.move;
+  on_disk_.stored_level = ledger.level;
   if (entry->layout == present.layout() && state_.size() == state_bytes()) return;
   program_ = nullptr;
   logged_layout_ = entry->layout;

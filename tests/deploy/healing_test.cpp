@@ -136,7 +136,7 @@ TEST(Healing, AHostThatHasBeenGoneLongEnoughIsReplacedInItsRankAndGetsThatBack) 
   Names next = first;
   next[0] = site.plant.hosts[change.newcomer.value()].name;
   EXPECT_EQ(change.message,
-            fmt::format("moves its seat from {0} to {1}, since {0} has not answered for 10m",
+            fmt::format("is to move its seat from {0} to {1}, since {0} has not answered for 10m",
                         first[0], next[0]));
   ASSERT_TRUE(site.settle());
   EXPECT_EQ(site.hosts(), next);

@@ -14,6 +14,12 @@ Shape plant_of(std::uint32_t hosts, bool restarts = false, std::uint32_t standby
           .restarts_unasked = restarts};
 }
 
+/// With fewer than five hosts, only this lets a resume do without one.
+Shape trusted(Shape shape) {
+  shape.trusts_disks = shape.hosts < 5;
+  return shape;
+}
+
 void write(Scenario& plant, std::uint32_t value, RunCommand command = {}) {
   plant.world.excuse_deadlines();
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", value, command), Outcome::done);
@@ -34,11 +40,11 @@ bool has_no_run(Scenario& plant) {
 }
 
 TEST(AbsentHost, ARestartKeepsEveryWriteWhicheverItIs) {
-  for (const std::uint32_t hosts : {3, 4, 6}) {
+  for (const std::uint32_t hosts : {3, 4, 5, 6}) {
     for (const std::uint32_t standbys : {1, 2}) {
       for (std::uint32_t absent = 0; absent < hosts; ++absent) {
         SCOPED_TRACE(testing::Message() << hosts << " " << standbys << " " << absent);
-        Scenario plant(plant_of(hosts, true, standbys), 1 + absent);
+        Scenario plant(trusted(plant_of(hosts, true, standbys)), 1 + absent);
         plant.world.run_for(2s);
         write(plant, 222);
         black_out(plant);
@@ -57,12 +63,12 @@ TEST(AbsentHost, ARestartKeepsEveryWriteWhicheverItIs) {
 
 TEST(AbsentHost, AnotherMayBeAbsentAtEachRestart) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    Scenario plant(plant_of(3, true), seed);
+    Scenario plant(plant_of(5, true), seed);
     for (std::uint32_t round = 1; round <= 4; ++round) {
       plant.world.run_for(1s);
       write(plant, round);
       black_out(plant);
-      start_all_but(plant, bit(plant.world.random().below(3)));
+      start_all_but(plant, bit(plant.world.random().below(5)));
       ASSERT_TRUE(runs_within(plant, 5s)) << seed << " " << round;
       ASSERT_EQ(read_tag(plant.world, 0, "BatchTarget"), round) << seed;
     }
@@ -71,7 +77,7 @@ TEST(AbsentHost, AnotherMayBeAbsentAtEachRestart) {
 
 TEST(AbsentHost, AConfirmedStopStands) {
   for (const std::uint32_t absent : {0, 1, 2}) {
-    Scenario plant(plant_of(3, true));
+    Scenario plant(trusted(plant_of(3, true)));
     write(plant, 222, RunCommand::stop);
     black_out(plant);
     start_all_but(plant, bit(absent));
@@ -82,7 +88,7 @@ TEST(AbsentHost, AConfirmedStopStands) {
 
 TEST(AbsentHost, APlainResumeKeepsEveryWriteAndBeginsStopped) {
   for (const std::uint32_t absent : {0, 1, 2}) {
-    Scenario plant(plant_of(3));
+    Scenario plant(trusted(plant_of(3)));
     write(plant, 222);
     black_out(plant);
     start_all_but(plant, bit(absent));
@@ -115,7 +121,7 @@ TEST(AbsentHost, NoSecondMayBeAbsentOrHaveABadDisk) {
 
 TEST(AbsentHost, ARunThatGoesOnThereIsLeftAlone) {
   for (const Duration period : {10ms, 500ms}) {
-    Shape shape = plant_of(3, true);
+    Shape shape = trusted(plant_of(3, true));
     shape.period = period;
     Scenario plant(shape);
     write(plant, 222);
@@ -135,7 +141,7 @@ TEST(AbsentHost, ARunThatGoesOnThereIsLeftAlone) {
 
 TEST(AbsentHost, ARestartWaitsForTheOneThatTheOthersLeftRunning) {
   for (const std::uint32_t last : {0, 1, 2}) {
-    Scenario plant(plant_of(3, true, 2));
+    Scenario plant(trusted(plant_of(3, true, 2)));
     write(plant, 222);
     for (const std::uint32_t step : {1, 2}) {
       Host& host = plant.host((last + step) % 3);
@@ -158,7 +164,7 @@ TEST(AbsentHost, ARestartWaitsForTheOneThatTheOthersLeftRunning) {
 TEST(AbsentHost, ItMayBootAtAnyMomentOfTheStart) {
   for (const bool is_clean : {false, true}) {
     for (std::uint64_t seed = 1; seed <= 60; ++seed) {
-      Scenario plant(plant_of(3, !is_clean), seed);
+      Scenario plant(is_clean ? plant_of(3, false, 2) : trusted(plant_of(3, true)), seed);
       write(plant, 222);
       if (is_clean) {
         ASSERT_TRUE(plant.world.stop_cleanly());
@@ -177,15 +183,15 @@ TEST(AbsentHost, ItMayBootAtAnyMomentOfTheStart) {
   }
 }
 
-TEST(AbsentHost, ACleanStartOfThreeGoesOnIfACouplerStayedOnOrItMayRestart) {
-  for (const bool restarts : {false, true}) {
+TEST(AbsentHost, ACleanStartOfThreeGoesOnIfTheCouplersStayedOnOrDisksAreTrusted) {
+  for (const bool trusts : {false, true}) {
     for (const std::uint32_t absent : {0, 1, 2}) {
-      Scenario plant(plant_of(3, restarts));
+      Scenario plant(trusts ? trusted(plant_of(3)) : plant_of(3, false, 2));
       write(plant, 222);
       ASSERT_TRUE(plant.world.stop_cleanly());
-      if (restarts) plant.machine().reboot();
+      if (trusts) plant.machine().reboot();
       start_all_but(plant, bit(absent));
-      ASSERT_TRUE(runs_within(plant, 5s)) << restarts << absent;
+      ASSERT_TRUE(runs_within(plant, 5s)) << trusts << absent;
       EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
       EXPECT_EQ(plant.world.status(0).lost_scans, 0U);
       EXPECT_FALSE(plant.world.status(0).unattended);
@@ -195,7 +201,7 @@ TEST(AbsentHost, ACleanStartOfThreeGoesOnIfACouplerStayedOnOrItMayRestart) {
 
 TEST(AbsentHost, AnOldDiskBesideItStartsNoEarlierRun) {
   for (const bool couplers_stay_on : {false, true}) {
-    Scenario plant(plant_of(3));
+    Scenario plant(plant_of(3, true, 2));
     plant.world.excuse_deadlines();
     ASSERT_TRUE(plant.world.stop_cleanly());
     const Disk::Contents old = plant.host(1).disk().contents();
@@ -208,14 +214,110 @@ TEST(AbsentHost, AnOldDiskBesideItStartsNoEarlierRun) {
     plant.host(1).disk().replace(old);
     start_all_but(plant, bit(2));
     EXPECT_TRUE(has_no_run(plant));
-    if (couplers_stay_on) {
-      EXPECT_FALSE(plant.world.resume(0));
-    }
+    EXPECT_FALSE(plant.world.resume(0));
     plant.host(2).start();
     plant.world.run_for(3s);
     if (!plant.world.primary(0)) plant.world.resume(0);
     EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
   }
+}
+
+TEST(AbsentHost, NorDoesItIfTheThirdDiskAndTheCouplersMissedTheLaterRun) {
+  Scenario plant(plant_of(3, false, 2));
+  World& world = plant.world;
+  plant.judged = false;
+  ASSERT_TRUE(world.stop_cleanly());
+  const Disk::Contents old = plant.host(1).disk().contents();
+  for (const std::uint32_t host : {0, 1, 2}) world.cut(world.between_host_and_field(host), 6s);
+  plant.host(2).disk().set_delay(1h);
+  world.start_hosts();
+  world.run_for(3s);
+  const bool is_confirmed = write_tag(world, 0, "BatchTarget", 222) == Outcome::done;
+  for (const std::uint32_t host : {0, 1, 2}) plant.host(host).crash();
+  world.run_for(3s);
+  plant.host(2).disk().mend();
+  plant.host(1).disk().replace(old);
+  start_all_but(plant, bit(0));
+  EXPECT_TRUE(!is_confirmed || has_no_run(plant));
+}
+
+TEST(AbsentHost, ASlowThirdDiskHoldsUpNoCleanStartWhileACouplerAnswers) {
+  Scenario plant(plant_of(3, false, 2));
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.host(2).disk().set_delay(1h);
+  plant.world.start_hosts();
+  EXPECT_TRUE(runs_within(plant, 500ms));
+}
+
+TEST(AbsentHost, AHoldNeedsAllThreeWhileCouplersMayVouchForACleanEnd) {
+  for (const bool have_rebooted : {false, true}) {
+    Scenario plant(plant_of(3, false, 2));
+    plant.world.excuse_deadlines();
+    ASSERT_TRUE(plant.world.stop_cleanly());
+    if (have_rebooted) plant.machine().reboot();
+    start_all_but(plant, bit(0));
+    plant.world.run_for(1s);
+    std::optional<bool> needs_all;
+    plant.world.call(1, {0, [](auto& request) { request.kind = replica::Request::Kind::hold; }, 1s,
+                         [&](Outcome, const auto& request) { needs_all = request.lacks_receipt; }});
+    EXPECT_EQ(needs_all, !have_rebooted);
+  }
+}
+
+/// Only hosts 0 and 1 have a write, and the disk of 1 then goes back to when the others failed.
+TEST(AbsentHost, AnOldDiskBesideItLosesNoConfirmedWrite) {
+  for (const std::uint32_t hosts : {3, 4, 5, 6}) {
+    for (const bool restarts : {false, true}) {
+      for (const bool third_is_up : {false, true}) {
+        SCOPED_TRACE(testing::Message() << hosts << " " << restarts << " " << third_is_up);
+        Scenario plant(plant_of(hosts, restarts));
+        World& world = plant.world;
+        world.excuse_deadlines();
+        world.run_for(2s);
+        const Disk::Contents old = plant.host(1).disk().contents();
+        for (std::uint32_t host = 2; host < hosts; ++host)
+          third_is_up ? plant.host(host).disk().set_delay(1h) : plant.host(host).crash();
+        const bool is_confirmed = write_tag(world, 0, "BatchTarget", 222) == Outcome::done;
+        EXPECT_EQ(is_confirmed, hosts < 5);
+        black_out(plant);
+        for (std::uint32_t host = 2; host < hosts; ++host) plant.host(host).disk().mend();
+        plant.host(1).disk().replace(old);
+        start_all_but(plant, bit(0));
+        if (!is_confirmed) continue;
+        EXPECT_TRUE(has_no_run(plant));
+        EXPECT_FALSE(world.resume(0));
+        plant.host(0).start();
+        world.run_for(3s);
+        if (!world.primary(0)) world.resume(0);
+        EXPECT_EQ(read_tag(world, 0, "BatchTarget"), 222U);
+      }
+    }
+  }
+}
+
+TEST(AbsentHost, AWriteIsConfirmedOnceASlowThirdDiskKnowsOfIt) {
+  Scenario plant(plant_of(6));
+  for (std::uint32_t host = 3; host < 6; ++host) plant.host(host).crash();
+  plant.host(2).disk().set_delay(800ms);
+  for (std::uint32_t value = 1; value <= 5; ++value) write(plant, value);
+}
+
+TEST(AbsentHost, ARestartWaitsForItIfTheOthersWentOneByOne) {
+  Scenario plant(plant_of(6, true));
+  plant.world.excuse_deadlines();
+  for (std::uint32_t host = 5; host > 0; --host) {
+    plant.host(host).crash();
+    plant.world.run_for(4s);
+  }
+  const auto produced = read_tag(plant.world, 0, "Produced");
+  plant.world.run_for(2s);
+  black_out(plant);
+  start_all_but(plant, bit(0));
+  EXPECT_TRUE(has_no_run(plant));
+  plant.host(0).start();
+  plant.world.run_for(3s);
+  EXPECT_GE(read_tag(plant.world, 0, "Produced"), produced);
 }
 
 /// With its couplers off, it runs for a second beside a dead host.
@@ -235,10 +337,10 @@ void stop_in_order(Scenario& plant, std::uint32_t host) {
   plant.world.run_for(1s);
 }
 
-TEST(AbsentHost, EachOfTheOthersMayRestartWithNoCouplerToVouch) {
+TEST(AbsentHost, EachOfTheOthersMayRestartWithNoCouplerToVouchIfDisksAreTrusted) {
   for (const std::uint32_t dead : {0, 1, 2}) {
     for (const std::uint32_t first : {1, 2}) {
-      Scenario plant({.standbys = 2, .clients = 0});
+      Scenario plant(trusted({.standbys = 2, .clients = 0}));
       lose_a_host_with_no_couplers(plant, dead);
       for (const std::uint32_t step : {first, 3 - first, first, first}) {
         stop_in_order(plant, (dead + step) % 3);
@@ -251,15 +353,13 @@ TEST(AbsentHost, EachOfTheOthersMayRestartWithNoCouplerToVouch) {
   }
 }
 
-TEST(AbsentHost, NoneIsVouchedForWhoseDiskIsEmptyOrOlder) {
+TEST(AbsentHost, NoneCatchesUpFromItsOwnDiskIfThatIsEmptyOrNotTrusted) {
   for (const bool is_emptied : {false, true}) {
-    Scenario plant({.standbys = 2, .clients = 0});
+    Scenario plant({.standbys = 2, .clients = 0, .trusts_disks = is_emptied});
     lose_a_host_with_no_couplers(plant, 2);
-    const Disk::Contents old = is_emptied ? Disk::Contents() : plant.host(1).disk().contents();
-    plant.world.run_for(4s);
     for (int restarts = 0; restarts < 2; ++restarts) {
       stop_in_order(plant, 1);
-      if (restarts == 0) plant.host(1).disk().replace(old);
+      if (restarts == 0 && is_emptied) plant.host(1).disk().replace({});
       plant.host(1).start();
       plant.world.run_for(4s);
       EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 6), Outcome::done) << is_emptied;

@@ -266,21 +266,20 @@ TEST(ForgetfulDisk, AnyOneThatSurvivesShowsThatAFirstRunBegan) {
   EXPECT_FALSE(plant.world.resume(0, false, {}));
 }
 
-// first-start-beside-a-slow-disk.md
-TEST(KnownBugFirstStart, ASlowDiskOnlyDelaysIt) {
+TEST(FirstStart, ASlowDiskOnlyDelaysIt) {
   store::MemoryDisk formatted;
   store::Log(formatted).format();
-  bool starts = true;
-  for (std::uint64_t seed = 1; seed <= 1000 && starts; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
     Scenario plant({.hosts = 3, .clients = 0}, seed);
     plant.judged = false;
     black_out(plant);
     for (const std::uint32_t host : {0, 1, 2}) plant.host(host).disk().replace(formatted.file);
     plant.host(2).disk().set_delay(1s);
+    // An answer that was still on its way would tell of the run before.
+    plant.world.run_for(1ms);
     plant.world.start_hosts();
-    starts = plant.world.run_until([&] { return plant.machine().driven(); }, 30s);
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 30s)) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts), "starts");
 }
 
 TEST(ForgetfulDisk, AResumeBesideOneComesBackStopped) {

@@ -25,7 +25,7 @@ INSTANTIATE_TEST_SUITE_P(Families, QuickSet,
                                          "upheaval", "growth", "reshape", "vital", "revenant",
                                          "overlap", "crowd", "throng", "links", "tangle", "boot",
                                          "resize", "wraith", "switch", "crossed", "night",
-                                         "multicast", "tempo", "rubato"),
+                                         "multicast", "tempo", "rubato", "renewal", "reseat"),
                          [](const auto& family) { return std::string(family.param); });
 
 TEST(Histories, RunNoProgramWithoutAVitalCouplerThatIsStillOrAgainInTheRoster) {

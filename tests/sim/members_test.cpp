@@ -1,8 +1,8 @@
 // A running controller gains and loses seats. docs/internals/membership.md has the rules.
 #include <numeric>
 
+#include "outage.hpp"
 #include "reseater.hpp"
-#include "scenario.hpp"
 #include "stock_line.hpp"
 
 namespace vplc::sim {
@@ -169,6 +169,69 @@ TEST(Members, KeepEveryWriteThroughAPowerCutAtAnyStep) {
     EXPECT_EQ(site.value(), 7);
     EXPECT_FALSE(world.status(0).halts.by_operator);
   }
+}
+
+TEST(Members, StartByThemselvesAfterAShutdownAtAnyStep) {
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Shape shape = shape_for(3 * seed);
+    shape.clients = 0;
+    Site site(shape, {0, 1, 2}, seed);
+    site.world.excuse_deadlines();
+    site.reseater.set_out_for(site.draw_hosts(2, 6));
+    site.run_periods(20 + 80 * site.world.random().fraction());
+    stop_at(site, std::vector<Duration>(shape.hosts));
+    site.world.start_hosts();
+    ASSERT_TRUE(site.becomes_healthy());
+  }
+}
+
+TEST(Members, LoseNoWriteToASilentHostAndAnOldDiskAtAnyStep) {
+  for (std::uint64_t seed = 1; seed <= seeds(30); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Shape shape = shape_for(seed);
+    shape.clients = 0;
+    shape.stop_on_standby_loss = false;
+    Site site(shape, seed % 4 < 2 ? Hosts{0, 1, 2, 3} : Hosts{0, 1, 2, 3, 4}, seed);
+    World& world = site.world;
+    world.excuse_deadlines();
+    site.write(1);
+    site.reseater.set_out_for(site.draw_hosts(3, 6));
+    site.run_periods(60 * world.random().fraction());
+    const std::uint32_t silent = world.primary(0).value_or(0);
+    const std::uint32_t old = world.standby(0).value_or((silent + 1) % 4);
+    const Disk::Contents copy = world.host(old).disk().contents();
+    for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+      if (host != silent && host != old && world.random().chance(0.5)) world.host(host).crash();
+    }
+    site.run_periods(60 * world.random().fraction());
+    const bool is_confirmed = write_tag(world, 0, "BatchTarget", 2) == Outcome::done;
+    site.cut_power();
+    world.host(old).disk().replace(copy);
+    for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+      if (host != silent) world.host(host).start();
+    }
+    world.run_for(2s);
+    world.auditor().permit_loss(0);
+    for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+      if (host == silent || site.resume_at(host, false) != Outcome::done) continue;
+      site.run_periods(10);
+      EXPECT_TRUE(!is_confirmed || site.value() == 2);
+    }
+  }
+}
+
+TEST(Members, AreShownAsChangingUntilTheyAreThoseOfTheLayout) {
+  Site site({.hosts = 6, .standbys = 2, .period = 400ms, .clients = 0}, {0, 1, 2, 3, 4, 5});
+  World& world = site.world;
+  site.crash({3, 4, 5});
+  site.reseater.set_out_for({0, 1, 2});
+  const auto changes = [&] {
+    return world.status(0).seats_changing || world.status(0).seats_to_change;
+  };
+  ASSERT_TRUE(world.run_until(changes, 20s));
+  ASSERT_TRUE(world.run_until([&] { return !changes(); }, 60s));
+  EXPECT_EQ(world.status(0).counted, 0b111);
 }
 
 TEST(Members, FormerOnesStartNothingFromTheirOldDisksAndLayouts) {

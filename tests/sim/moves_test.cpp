@@ -8,10 +8,12 @@ namespace {
 constexpr std::uint64_t kAll = 0b111111;
 
 struct Site {
-  explicit Site(std::uint64_t first_hosts, std::uint64_t seed = 1)
-      : plant({.hosts = 6, .standbys = 2, .period = 20ms, .clients = 0}, seed) {
+  explicit Site(std::uint64_t first_hosts, std::uint64_t seed = 1, Level level = Level::k0_7)
+      : plant({.hosts = 6, .standbys = 2, .period = 20ms, .clients = 0}, seed),
+        mover(world, level) {
     plant.judged = false;
     world.excuse_deadlines();
+    if (level >= Level::k0_8) relocate(0);
     relocate(first_hosts);
     EXPECT_EQ(mover.resume(), Outcome::done);
   }
@@ -37,7 +39,7 @@ struct Site {
 
   Scenario plant;
   World& world = plant.world;
-  Mover mover{world};
+  Mover mover;
 };
 
 TEST(Moves, NoneThatKeepsAllHostsLosesAWriteAndEachLeavesItStopped) {
@@ -57,6 +59,27 @@ TEST(Moves, NoneThatKeepsAllHostsLosesAWriteAndEachLeavesItStopped) {
       }
       const bool may_lose = site.mover.deploy(hosts);
       random.chance(0.3) ? site.cut_power() : site.crash(random.below(kAll));
+      site.mover.deliver(kAll);
+      site.world.start_hosts();
+      ASSERT_EQ(site.mover.resume(), Outcome::done);
+      ASSERT_TRUE(site.world.status(0).halts.by_operator);
+      ASSERT_TRUE(may_lose || site.value() == step);
+    }
+  }
+}
+
+TEST(Moves, NorDoesAReturnOnOtherHostsWhereSeatsChangeLive) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Random random(seed);
+    std::uint64_t hosts = 0b111;
+    Site site(hosts, seed, Level::k0_8);
+    for (std::uint32_t step = 100; step < 106; ++step) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
+      site.write(step);
+      hosts = (1 + random.below(kAll)) | (random.chance(0.5) ? hosts : 0);
+      site.cut_power();
+      site.relocate(0, random.below(kAll + 1));
+      const bool may_lose = site.mover.deploy(hosts);
       site.mover.deliver(kAll);
       site.world.start_hosts();
       ASSERT_EQ(site.mover.resume(), Outcome::done);

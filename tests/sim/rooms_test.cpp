@@ -50,7 +50,8 @@ TEST(TwoRooms, EitherMayBeLostAndTheWitnessGetsNoCopy) {
 
 TEST(TwoRooms, OneHostAndTheWitnessRestartWithEveryWrite) {
   for (const std::uint32_t absent : {0, 1, 2}) {
-    const Shape shape{.hosts = 3, .period = 10ms, .clients = 0, .restarts_unasked = true};
+    const Shape shape{
+        .hosts = 3, .period = 10ms, .clients = 0, .restarts_unasked = true, .trusts_disks = true};
     Scenario plant(shape, two_rooms(shape, 1));
     plant.world.excuse_deadlines();
     plant.world.run_for(2s);
@@ -65,7 +66,8 @@ TEST(TwoRooms, OneHostAndTheWitnessRestartWithEveryWrite) {
 
 TEST(TwoRooms, TheWitnessKnowsThatTheOtherRoomRanOnAlone) {
   for (const std::uint32_t first : {0, 1}) {
-    const Shape shape{.hosts = 3, .period = 10ms, .clients = 0, .restarts_unasked = true};
+    const Shape shape{
+        .hosts = 3, .period = 10ms, .clients = 0, .restarts_unasked = true, .trusts_disks = true};
     Scenario plant(shape, two_rooms(shape, 1));
     plant.world.excuse_deadlines();
     plant.world.run_for(2s);
@@ -82,6 +84,22 @@ TEST(TwoRooms, TheWitnessKnowsThatTheOtherRoomRanOnAlone) {
     EXPECT_TRUE(plant.machine().driven());
     EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
   }
+}
+
+TEST(TwoRooms, TheWitnessMarkHidesNoWriteFromTwoDisksThatGoBack) {
+  const Shape shape{.hosts = 3, .period = 10ms, .clients = 0};
+  Scenario plant(shape, two_rooms(shape, 1));
+  plant.world.excuse_deadlines();
+  plant.world.run_for(2s);
+  const std::array old{plant.host(0).disk().contents(), plant.host(1).disk().contents()};
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  lose_room(plant, 1);
+  plant.world.run_for(3s);
+  black_out(plant);
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace(old[host]);
+  plant.world.start_hosts();
+  plant.world.run_for(2s);
+  EXPECT_FALSE(plant.world.resume(0));
 }
 
 }  // namespace

@@ -3,33 +3,12 @@
 
 #include <algorithm>
 
-#include "sim/scenario.hpp"
+#include "sim/outage.hpp"
 
 namespace vplc::sim {
 namespace {
 
 using replica::Presence;
-
-/// Does to each host what `vplc host` does at a signal, which comes at the time given for it.
-void stop_at(Scenario& plant, std::span<const Duration> times) {
-  constexpr Duration kStep = 5ms;
-  std::vector<Duration> departed_at(times.size(), Duration::max());
-  for (Duration now{}; now <= std::ranges::max(times) + 4s; now += kStep) {
-    for (std::uint32_t index = 0; index < times.size(); ++index) {
-      Host& host = plant.host(index);
-      if (!host.up() || now < times[index]) continue;
-      if (now == times[index]) {
-        host.set_presence(Presence::shutting_down);
-      } else if (departed_at[index] < now) {
-        if (host.vacated() || now >= departed_at[index] + 1s) host.stop();
-      } else if (host.vacated() || now >= times[index] + 3s) {
-        host.set_presence(Presence::departing);
-        departed_at[index] = now;
-      }
-    }
-    plant.world.run_for(kStep);
-  }
-}
 
 bool starts_unasked(Scenario& plant) {
   plant.world.start_hosts();

@@ -105,16 +105,16 @@ TEST(Unattended, AStoppedOneStaysStoppedAndKeepsItsCountUntilItHasRun) {
   EXPECT_EQ(starter_of(plant).lost_scans, 100U);
 }
 
-TEST(Unattended, ItWaitsForAllButOneOfHostsThatBootMinutesApart) {
+TEST(Unattended, ItWaitsForHostsThatBootMinutesApart) {
   for (const std::uint32_t last : {0, 1, 2, 3}) {
     Scenario plant(restarting(4));
     write_and_black_out(plant);
-    for (const std::uint32_t step : {1, 2}) {
+    for (const std::uint32_t step : {1, 2, 3}) {
       plant.host((last + step) % 4).start();
       ASSERT_FALSE(plant.world.run_until([&] { return !plant.machine().safe(); }, 3min));
     }
-    plant.host((last + 3) % 4).start();
-    EXPECT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 5s));
+    plant.host(last).start();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 500ms));
     EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
   }
 }

@@ -7,6 +7,7 @@
 #include "api/seat/off_couplers.hpp"
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "replica/start/evidence.hpp"
 
 namespace vplc::api {
 namespace {
@@ -168,6 +169,15 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
               hosts_at(visit, request.silent_seats),
               couplers_at(visit.controller().io, request.silent_posts)));
     case Outcome::state_on_silent_host:
+      if (std::popcount(request.silent_seats) == 1 && !visit.plant().trusts_disks &&
+          std::ssize(visit.controller().seats) < replica::kFewestSeatsToSpareOne) {
+        return failure(client::Result::refused,
+                       fmt::format("needs {}. It may still be running there, or have a confirmed "
+                                   "write that the others lack if one of their disks was put back "
+                                   "to an older copy. Bring it back, or go on without it by `vplc "
+                                   "resume --force`. For the next time, see `trust_disks`",
+                                   hosts_at(visit, request.silent_seats)));
+      }
       return failure(client::Result::refused,
                      fmt::format("needs {}. A host that does not answer may have a confirmed "
                                  "write that the others lack, or still be running it. Bring each "

@@ -26,7 +26,8 @@ client::Reply keep_hold(Backend& backend, std::string_view order) {
     request->deadline = os::now() + kSeatPatience;
     const Outcome outcome = backend.perform(controller, request);
     if (outcome == Outcome::not_saved && os::now() < give_up) continue;
-    const char* const word = outcome == Outcome::done        ? deploy::kHoldIsSaved
+    const char* const saved = request->lacks_receipt ? deploy::kHoldNeedsAll : deploy::kHoldIsSaved;
+    const char* const word = outcome == Outcome::done        ? saved
                              : outcome == Outcome::not_saved ? deploy::kHoldIsUnsaved
                              : outcome == Outcome::running   ? deploy::kCopyRuns
                                                              : deploy::kCopyMayGoOn;

@@ -888,7 +888,8 @@ void Installer::install(const Revision& revision, bool newest) {
                   .released = couplers_among(revision.released, *now, name),
                   .restarts_unasked = restarts_unasked(*now, name),
                   .level = revision.level,
-                  .tuning = host::tuning_of(*now)});
+                  .tuning = host::tuning_of(*now),
+                  .trusts_disks = now->trusts_disks});
   }
   const std::scoped_lock lock(mutex_);
   if (newest)

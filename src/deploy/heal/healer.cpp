@@ -237,6 +237,10 @@ void Healer::issue(const Case& each, const Change& change) {
                                  .layout = change.layout,
                                  .posts = change.posts}}});
   if (change.newcomer) in_transit_since_.erase(each.patient.controller.id);
+  for (const std::string& host : last.layout.seats) {
+    if (!host.empty() && std::ranges::count(change.layout.seats, host) == 0)
+      tell_(name, fmt::format("has left {}, and no longer needs it", host));
+  }
   if (!change.message.empty()) tell_(name, change.message);
 }
 

@@ -197,9 +197,9 @@ class Judge {
     }
     if (!best) return false;
     const std::string& name = plant_.hosts[*verdict_.change->newcomer].name;
-    verdict_.change->message = post.holder.empty()
-                                   ? fmt::format("gets a seat on {}", name)
-                                   : fmt::format("moves its seat from {} to {}", post.holder, name);
+    verdict_.change->message =
+        post.holder.empty() ? fmt::format("is to get a seat on {}", name)
+                            : fmt::format("is to move its seat from {} to {}", post.holder, name);
     verdict_.trouble.clear();
     verdict_.seeks_host = false;
     return true;
@@ -245,7 +245,7 @@ class Judge {
         // Three that all answer outlive one more death, and three of six do not.
         if (held() <= kFewestSeats || plant_.hosts[host].witness) continue;
         verdict_.change = with_holder(post, "");
-        verdict_.change->message = fmt::format("gives up its seat on {}", post.holder);
+        verdict_.change->message = fmt::format("is to give up its seat on {}", post.holder);
       }
       verdict_.change->message +=
           fmt::format(", since {} has not answered for {}", post.holder, format_duration(patience));

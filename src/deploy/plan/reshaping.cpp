@@ -420,6 +420,8 @@ class Planner {
       plan_.text += fmt::format("  seats that {} gives up: {}\n", host, count);
     for (const auto& [host, count] : seats_gained_)
       plan_.text += fmt::format("  seats that go to {}: {}\n", host, count);
+    if (from_.trusts_disks != to_.trusts_disks)
+      plan_.text += fmt::format("~ trust_disks = {}\n", to_.trusts_disks);
     auto gone = old_controllers_;
     for (plant::Controller& controller : to_.controllers) {
       const auto old = gone.extract(controller.name);

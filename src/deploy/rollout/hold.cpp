@@ -102,7 +102,9 @@ client::Reply hold(const plant::Plant& plant, const std::function<OwnDescription
   client::Reply runs{.result = client::Result::refused, .message = "it runs", .not_lost = true};
   if (!saying(answers, kCopyRuns).empty()) return runs;
   // A start must hear of it even if one of those disks forgets.
-  if (2 * saying(answers, kHoldIsSaved).size() <= answers.size()) {
+  const std::size_t wary = saying(answers, kHoldNeedsAll).size();
+  const std::size_t saved = saying(answers, kHoldIsSaved).size() + wary;
+  if (2 * saved <= answers.size()) {
     try {
       record_amid_others(own(), controller, user);
     } catch (const std::runtime_error& error) {
@@ -112,6 +114,8 @@ client::Reply hold(const plant::Plant& plant, const std::function<OwnDescription
     }
     return unconfirmed(controller, "too few of its hosts have that revision yet");
   }
+  if (wary > 0 && saved < answers.size())
+    return unconfirmed(controller, "only two of its three hosts have saved that");
   if (const std::set<std::uint32_t> silent = saying(answers, ""); !silent.empty()) {
     if (const std::string doubt = doubt_of(plant, client, silent); !doubt.empty())
       return unconfirmed(controller, doubt);

@@ -13,6 +13,8 @@ inline constexpr Duration kTimeToHold = std::chrono::minutes(2);
 
 /// What a host answers to client::Verb::keep_hold.
 inline constexpr const char* kHoldIsSaved = "saved";
+/// Two hosts of three might start on their couplers' word, so the third must save it too.
+inline constexpr const char* kHoldNeedsAll = "saved, needs all";
 inline constexpr const char* kHoldIsUnsaved = "unsaved";
 inline constexpr const char* kCopyMayGoOn = "stuck";
 inline constexpr const char* kCopyRuns = "running";

@@ -85,6 +85,16 @@ void with_resizing(Shape& shape) {
   shape.resizes = true;
 }
 
+void with_careful_reseating(Shape& shape) {
+  with_careful_reshaping(shape);
+  shape.reshapes_at = Level::k0_8;
+}
+
+void with_hasty_reseating(Shape& shape) {
+  with_hasty_reshaping(shape);
+  shape.reshapes_at = Level::k0_8;
+}
+
 void with_vital_couplers(Shape& shape) {
   with_standby(shape);
   shape.couplers = std::max(shape.couplers, 2U);
@@ -191,6 +201,8 @@ constexpr std::array kFamilies{
     Family{"multicast", with_standby, run_multicast_fault},
     Family{"tempo", with_careful_retiming, run_single_fault},
     Family{"rubato", with_hasty_retiming, run_storm_or_restarts},
+    Family{"renewal", with_careful_reseating, run_growth},
+    Family{"reseat", with_hasty_reseating, run_squalls},
 };
 
 Shape draw_shape(Random& random) {

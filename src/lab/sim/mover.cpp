@@ -10,7 +10,9 @@ namespace vplc::sim {
 using namespace std::chrono_literals;
 using replica::Outcome;
 
-Mover::Mover(World& world) : world_(world), whole_(world.setup().plant), plant_(whole_) {
+Mover::Mover(World& world, Level level)
+    : world_(world), whole_(world.setup().plant), plant_(whole_) {
+  plant_.level = level;
   const plant::Controller& controller = whole_.controllers[0];
   revision_.placements[controller.name] = deploy::placement_of(whole_, controller);
 }
@@ -19,7 +21,7 @@ bool Mover::deploy(std::uint64_t hosts, std::uint64_t gone) {
   plant::Controller controller = whole_.controllers[0];
   const std::string name = controller.name;
   plant::Plant after{.tuning = whole_.tuning, .fields = whole_.fields};
-  after.level = Level::k0_7;
+  after.level = plant_.level;
   controller.pinned = true;
   controller.seats.clear();
   for (const std::size_t host : Bits((bit(world_.host_count()) - 1) & ~gone)) {

@@ -1,5 +1,5 @@
 // An operator who relocates, removes and brings back the first controller, and replaces its hosts.
-// It makes revisions as `vplc deploy` does at Level::k0_7. Sets of hosts have a bit for each.
+// It makes revisions as `vplc deploy` does at that level. Sets of hosts have a bit for each.
 #pragma once
 
 #include "deploy/revision/revision.hpp"
@@ -10,7 +10,7 @@ namespace vplc::sim {
 class Mover {
  public:
   /// The controller has a seat on every host so far.
-  explicit Mover(World& world);
+  Mover(World& world, Level level);
 
   /// Records a revision that pins the controller to those hosts, or removes it if there are none.
   /// The plant lacks the hosts that are `gone`. True if that needs consent to a loss.

@@ -23,14 +23,17 @@ using replica::Role;
 namespace {
 
 constexpr int kMostTries = 40;
+/// About a period apart.
+constexpr int kMostLooks = 400;
 
 }  // namespace
 
-Reshaper::Reshaper(World& world, bool hasty, bool resizes)
+Reshaper::Reshaper(World& world, bool hasty, bool resizes, Level level)
     : world_(world),
       whole_(world.setup().plant),
       hasty_(hasty),
       resizes_(resizes),
+      level_(level),
       random_(world.random().next()) {
   const std::uint32_t fewest = hasty && random_.chance(0.1) ? 2 : 3;
   const std::uint32_t later = hasty && random_.chance(0.3) ? 1 : 0;
@@ -64,7 +67,7 @@ plant::Plant Reshaper::read(Description description) const {
   for (const std::size_t index : Bits(description.controllers)) {
     plant.controllers.emplace_back(whole_.controllers[index]).seats.clear();
   }
-  plant.level = Level::k0_7;
+  plant.level = level_;
   plant::assign_seats(plant);
   return plant;
 }
@@ -174,7 +177,12 @@ bool Reshaper::review() {
 void Reshaper::attempt() {
   if (review()) {
     if (deploy_.change.text.empty() && deploy_.plan.moves.empty()) return end();
-    return await_hosts([this](bool all) { all ? close_seats() : end(); });
+    return await_hosts([this](bool all) {
+      if (!all) return end();
+      if (!deploy_.change.changes_seats_live) return close_seats();
+      begin_seat_changes();
+      change_seats(kMostLooks);
+    });
   }
   if (--deploy_.tries == 0) return end();
   soon(3 + 30ms / whole_.controllers.front().period, [this] { attempt(); });
@@ -212,6 +220,35 @@ void Reshaper::close_seats() {
     }
     soon(2, [this] { conclude(); });
   });
+}
+
+void Reshaper::begin_seat_changes() {
+  deploy::carry_out(deploy_.plan.moves, deploy_.change.placements, deploy_.after);
+  deploy_.seat_changes.emplace(plant_, survey(deploy_.answering), placements_,
+                               deploy_.change.placements);
+}
+
+bool Reshaper::advance_seats() {
+  deploy::SeatChanges& changes = deploy_.seat_changes.value();
+  if (changes.advance(plant_, survey(deploy_.answering))) record(described_, changes.placements());
+  return !changes.awaited().empty();
+}
+
+void Reshaper::change_seats(int looks) {
+  if (advance_seats() && looks > 0)
+    return await_hosts([this, looks](bool /*all*/) { change_seats(looks - 1); });
+  const deploy::SeatChanges& changes = deploy_.seat_changes.value();
+  const auto needs_a_removed_host = [&](const auto& each) {
+    return std::ranges::find_first_of(each.second, deploy_.change.removed_hosts) !=
+           each.second.end();
+  };
+  if (std::ranges::any_of(changes.awaited(), needs_a_removed_host)) {
+    record(described_, changes.given_up());
+  } else {
+    changes.finish(deploy_.change.placements);
+    record(deploy_.wanted, deploy_.change.placements);
+  }
+  end();
 }
 
 void Reshaper::conclude() {
@@ -318,6 +355,11 @@ void Reshaper::finish() {
   if (!world_.auditor().require(world_.run_until([&] { return review(); }, 1s),
                                 "the last deploy was refused")) {
     return;
+  }
+  if (deploy_.change.changes_seats_live) {
+    begin_seat_changes();
+    for (int looks = 0; looks < kMostLooks && advance_seats(); ++looks) deliver_all();
+    deploy_.seat_changes.value().finish(deploy_.change.placements);
   }
   record(deploy_.wanted, deploy_.change.placements);
   deliver_all();

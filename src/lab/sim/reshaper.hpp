@@ -1,9 +1,9 @@
 // An operator who keeps changing a small plant's description, in the steps of `vplc deploy` and by
-// its own rules for what may change when at Level::k0_7, where seats are fixed. The setup's plant
-// has all that can ever be described.
+// its own rules for what may change when. The setup's plant has all that can ever be described.
 #pragma once
 
 #include "deploy/plan/rebalance.hpp"
+#include "deploy/plan/seating.hpp"
 #include "lab/sim/world.hpp"
 
 namespace vplc::sim {
@@ -14,7 +14,8 @@ class Reshaper {
   /// reshaper is gone. If it is `hasty`, it also removes controllers and hosts that are not
   /// drained, overlooks hosts that are up, and dies at any step, and some hosts get a revision
   /// late. If it `resizes`, it stops controllers so that they get the number of seats that is due.
-  Reshaper(World& world, bool hasty, bool resizes);
+  /// That is for Level::k0_7, where seats are fixed.
+  Reshaper(World& world, bool hasty, bool resizes, Level level);
   Reshaper(const Reshaper&) = delete;
 
   void begin();
@@ -42,6 +43,7 @@ class Reshaper {
     deploy::Reshaping change;
     plant::Plant after;
     deploy::Rebalancing plan;
+    std::optional<deploy::SeatChanges> seat_changes;
   };
 
   /// Within so many periods, unless the reshaper has finished by then.
@@ -62,6 +64,11 @@ class Reshaper {
   /// Waits until the hosts that answered have the newest revision. Says whether all stayed up.
   void await_hosts(const std::function<void(bool)>& then);
   void close_seats();
+  void begin_seat_changes();
+  /// Records the next layouts, if it is time for them. False once no host has yet to leave.
+  bool advance_seats();
+  /// Gives up after so many looks.
+  void change_seats(int looks);
   void conclude();
   void end();
 
@@ -76,6 +83,7 @@ class Reshaper {
   const plant::Plant& whole_;
   bool hasty_;
   bool resizes_;
+  Level level_;
   Random random_;
   Deploy deploy_;
   bool finished_ = false;

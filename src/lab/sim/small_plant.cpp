@@ -238,6 +238,7 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
   Setup setup{.plant = {.name = "small", .tuning = shape.tuning, .fields = {{"field"}}},
               .seed = seed,
               .latency = shape.latency};
+  setup.plant.trusts_disks = shape.trusts_disks;
   Random random(seed);
   const std::vector<Extra> extras =
       shape.rewires ? draw_extras(shape, random) : std::vector<Extra>();

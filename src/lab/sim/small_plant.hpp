@@ -50,6 +50,7 @@ struct Shape {
   bool large = false;
   bool stop_on_standby_loss = false;
   bool restarts_unasked = false;
+  bool trusts_disks = false;
   bool stay_safe = false;
   /// Silent couplers' inputs take a substitute.
   bool substitute = false;
@@ -58,6 +59,8 @@ struct Shape {
   Deploys reshapes = Deploys::none;
   /// Reshapes stop controllers too, to give them another number of seats.
   bool resizes = false;
+  /// That which reshapes go by. From Level::k0_8 on, primaries add and remove seats.
+  Level reshapes_at = Level::k0_7;
   /// Deploys add and remove couplers too, all but the first.
   bool rewires = false;
   /// Deploys change the period too, to as little as 1 / kMostSpeedUp of `period`.

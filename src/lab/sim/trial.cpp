@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 bool Trial::start() {
   for (std::uint32_t i = 0; i < shape.machines(); ++i) world.machine(i).set_switch(false);
   if (shape.reshapes != Deploys::none)
-    reshaper_.emplace(world, shape.reshapes == Deploys::hasty, shape.resizes);
+    reshaper_.emplace(world, shape.reshapes == Deploys::hasty, shape.resizes, shape.reshapes_at);
   world.start_hosts();
   // If a spare answers first, the usual standby has to prove itself before it takes its place.
   const Duration limit = 2s + periods(40);

@@ -60,9 +60,9 @@ void visit_members(Part& part, auto& io) {
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            networks, one_port, code_source, ids_left_out, outlines_left_out, pasts, rules, level,
-           heal_after] = part;
+           heal_after, trusts_disks] = part;
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
-       networks, one_port, rules, level, heal_after);
+       networks, one_port, rules, level, heal_after, trusts_disks);
   } else if constexpr (std::is_same_v<Type, Scada>) {
     auto& [tags, modbus, mqtt, momentary] = part;
     io(tags, modbus, mqtt, momentary);

@@ -137,7 +137,8 @@ Plant without_controllers(const Plant& plant) {
           plant.pasts,
           plant.rules,
           plant.level,
-          plant.heal_after};
+          plant.heal_after,
+          plant.trusts_disks};
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text,

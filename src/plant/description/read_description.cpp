@@ -110,7 +110,7 @@ class Reader {
     const Table table =
         document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
                         "field", "controller", "link", "expose", "modbus_server", "mqtt",
-                        "networks", "eds_file", "heal_after"});
+                        "networks", "eds_file", "heal_after", "trust_disks"});
     eds_files_ = read_eds_files(table);
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
@@ -134,6 +134,10 @@ class Reader {
     if (const auto time = table.find("heal_after")) {
       time->require_rules(plant_.rules, Level::k0_8);
       plant_.heal_after = time->duration(std::chrono::milliseconds(100), std::chrono::days(30));
+    }
+    if (const auto trust = table.find("trust_disks")) {
+      trust->require_rules(plant_.rules, Level::k0_8);
+      plant_.trusts_disks = trust->boolean();
     }
     if (const auto tuning = table.find("tuning")) plant_.tuning = read_tuning(*tuning);
     if (const auto networks = table.find("networks")) plant_.networks = read_networks(*networks);

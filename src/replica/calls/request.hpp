@@ -207,6 +207,7 @@ class Request {
   /// Result: how many copies hold that scan.
   std::uint8_t copies = 0;
   /// Result of a write: the controller has a third host, and no third disk knows of the write.
+  /// Of a hold: it is safe only once all three disks have it.
   bool lacks_receipt = false;
   /// Result of a `force_command`: the table was full, or had no such force to release.
   bool force_refused = false;

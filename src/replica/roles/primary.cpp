@@ -2,6 +2,7 @@
 
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
+#include "replica/start/evidence.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -562,9 +563,12 @@ void Primary::confirm_writes() {
   const Cycle vouched = copy_.tenure.vouched_writes(copy_.held, 1 + group_.holders(),
                                                     copy_.rivals.seats(), copy_.ledger());
   const Cycle settled = receipts_.settle(saved, clients_.last_write_by(saved.cycle));
-  clients_.saved(std::min(settled, vouched), disks, disks_needed(), receipts_.known());
-  // Commands do not wait for the seats to vouch.
-  if (vouched < settled) clients_.saved(settled, disks, UINT8_MAX, receipts_.known());
+  const Cycle lasting = disks < 2 ? settled : std::min(settled, receipts_.outlasts_a_host());
+  const Cycle values = std::min(lasting, vouched);
+  clients_.saved(values, disks, disks_needed(), receipts_.known());
+  // Commands do not wait for the seats to vouch. A resume beside a silent host begins stopped.
+  const Cycle commands = restarts_unasked(copy_.context) ? lasting : settled;
+  if (values < commands) clients_.saved(commands, disks, UINT8_MAX, receipts_.known());
 }
 
 void Primary::on_kept(const wire::Kept& kept) {
@@ -859,6 +863,7 @@ void Primary::describe(SeatStatus& status) const {
   const Members& members = copy_.context.members;
   status.counted = members.are_known() ? members.present() : members.all();
   status.seats_changing = members.change_live() && !usher_.is_settled();
+  status.seats_to_change = copy_.context.spec.past.seats_change && !members.are_as_wanted();
   for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
     if (copy_.image.valid_for(coupler) > 0) status.valid_couplers |= only(coupler);
   }

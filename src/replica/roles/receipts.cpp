@@ -1,5 +1,7 @@
 #include "replica/roles/receipts.hpp"
 
+#include "replica/start/evidence.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -86,6 +88,12 @@ void Receipts::mark(std::uint64_t disks, bool is_routine) {
 Cycle Receipts::known() const {
   const bool has_third_host = std::popcount(hosted_seats(copy_.context)) > 2;
   return has_third_host ? known_ : std::numeric_limits<Cycle>::max();
+}
+
+Cycle Receipts::outlasts_a_host() const {
+  const bool may_spare_one = copy_.ledger().level >= Level::k0_8 &&
+                             std::popcount(hosted_seats(copy_.context)) >= kFewestSeatsToSpareOne;
+  return may_spare_one ? known_ : std::numeric_limits<Cycle>::max();
 }
 
 Cycle Receipts::settle(wire::DiskReceipt saved, Cycle written) {

@@ -2,6 +2,7 @@
 // has been put back to an older copy, as long as any seat's disk is newer. It keeps these
 // invariants, which spec/receipts and spec/confirms check:
 //  - A write is answered once a third disk has it or its receipt, or else the answer says so.
+//    Where a resume may do without a host, it is not confirmed until then. See spec/absent.
 //  - A seat that is down, or whose disk hangs, holds up the writes of one moment, and no later
 //  ones.
 //  - A receipt that names one disk marks a run that has no other. Only that disk gets it, and
@@ -31,6 +32,8 @@ class Receipts {
   [[nodiscard]] Instant deadline() const { return ask_again_at_; }
   /// No write up to this cycle lacks a third disk's word, if there is a third host.
   [[nodiscard]] Cycle known() const;
+  /// No resume that does without a host can overlook a write up to this cycle.
+  [[nodiscard]] Cycle outlasts_a_host() const;
 
  private:
   /// With `asks`, the seats answer.

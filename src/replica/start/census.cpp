@@ -175,6 +175,13 @@ int Census::seats_then(const Report& newest, std::uint64_t set) const {
 bool Census::may_have_lost_writes(SeatIndex seat) const {
   const Report& newest = reports_[seat];
   if (is_below_floor(newest)) return true;
+  // A witness's mark has replaced its receipt for two disks.
+  const auto has_later_mark = [&](const Report& each) {
+    const wire::DiskReceipt mark = each.disk.receipt;
+    return std::popcount(mark.seats) == 1 && mark.seats != bit(each.seat) &&
+           mark.cycle > newest.stored.cycle;
+  };
+  if ((born(newest.disk.birth) & where(has_later_mark)) != 0) return true;
   // Only a state says how many seats its run had, so one bad disk may have been the only one.
   if (!newest.stored) return (bad_disks(seat) & keepers(seat)) != 0;
   if (follows_move(seat)) {

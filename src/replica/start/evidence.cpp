@@ -17,7 +17,16 @@ Cycle scans_in(Duration length, Duration period) {
 
 }  // namespace
 
-bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Duration period) {
+bool trusts_disks(const Context& context) {
+  return context.editions.newest().provenance.trusts_disks.value_or(context.spec.trusts_disks);
+}
+
+bool restarts_unasked(const Context& context) {
+  const Provenance& revision = context.editions.newest().provenance;
+  return revision.restarts_unasked.value_or(context.spec.restarts_unasked);
+}
+
+std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period) {
   const Report& newest = census[seat];
   const Epoch last_start = census.latest_start(census.born(newest.disk.birth));
   const Cycle slack = scans_in(kOldestFreshDisk, period);
@@ -28,7 +37,7 @@ bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Durati
     const Cycle reached = std::max(each.stored.cycle, each.disk.receipt.cycle);
     if (reached <= run_from && each.started < newest.started) return true;
     return std::max(reached, run_from) + slack < newest.stored.cycle;
-  }) != 0;
+  });
 }
 
 Cycle last_cycle_beside(const Report& report, const Spec& spec) {
@@ -51,8 +60,8 @@ void note_departure(const Context& context, Storage& storage, Cycle held) {
       {{.birth = storage.birth(), .pedigree = storage.pedigree()}, {held + 1}, true});
 }
 
-bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
-                           const Context& context) {
+bool nothing_is_seen_missing(const Census& census, SeatIndex seat, Cycle applied,
+                             const Context& context) {
   const Report& newest = census[seat];
   if (std::popcount(census.silent()) != 1 || !newest.stored || context.level() < Level::k0_8)
     return false;
@@ -69,6 +78,12 @@ bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
   };
   return has_same_hosts && (census.bad_disks(seat) | census.where(is_ahead)) == 0 &&
          applied <= last_cycle_beside(newest, context.spec);
+}
+
+bool disks_would_show_a_write(const Context& context) {
+  return trusts_disks(context) || context.members.in_each_set([&](std::uint64_t set) {
+    return std::popcount(set & hosted_seats(context)) >= kFewestSeatsToSpareOne;
+  });
 }
 
 }  // namespace vplc::replica

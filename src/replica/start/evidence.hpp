@@ -6,10 +6,19 @@
 
 namespace vplc::replica {
 
-/// Whether some disk is from well before the state at `seat`, whose run began after the cycle
-/// `run_from`. Its host may have been down. But it may also have outlived the others, taken a stop,
-/// and been put back to an older copy, and nothing tells the two apart.
-bool has_stale_disk(const Census& census, SeatIndex seat, Cycle run_from, Duration period);
+/// From so many seats on, half of them are three. So a write can wait until three disks know of it,
+/// and one still does if a host is silent and another's disk has been put back.
+inline constexpr int kFewestSeatsToSpareOne = 5;
+
+/// As plant::Plant::trusts_disks.
+bool trusts_disks(const Context& context);
+/// The description has `after_power_loss = "restart"`.
+bool restarts_unasked(const Context& context);
+
+/// The disks from well before the state at `seat`, whose run began after the cycle `run_from`. The
+/// host of one may have been down. But it may also have outlived the others, taken a stop, and been
+/// put back to an older copy, and nothing tells the two apart.
+std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period);
 
 /// Whether couplers have applied scans from so long after the state at `seat` that its disk had
 /// stopped saving, has gone back, or was not the last.
@@ -23,9 +32,12 @@ Cycle last_cycle_beside(const wire::Report& report, const Spec& spec);
 /// seat.
 void note_departure(const Context& context, Storage& storage, Cycle held);
 
-/// Whether just one seat is silent, and the state at `seat` has every confirmed write all the same.
-/// Two disks have each, so that holds unless a disk is bad, and nothing shows that one is.
-bool can_spare_silent_seat(const Census& census, SeatIndex seat, Cycle applied,
-                           const Context& context);
+/// Whether just one seat is silent, and nothing shows that a disk is bad, or that the silent one
+/// has a later state than that at `seat`.
+bool nothing_is_seen_missing(const Census& census, SeatIndex seat, Cycle applied,
+                             const Context& context);
+
+/// Whether that proves that the state has every confirmed write.
+bool disks_would_show_a_write(const Context& context);
 
 }  // namespace vplc::replica

@@ -1,5 +1,6 @@
 #include "replica/start/recall.hpp"
 
+#include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 
 namespace vplc::replica {
@@ -55,7 +56,8 @@ void Recall::learn() {
       census_.where([&](const wire::Report& each) { return storage_.is_kin(each.disk); });
   const auto count = [&](const auto& test) { return std::popcount(kin & census_.where(test)); };
   const bool heard_all = ((census_.silent() | rivals_) & context_.other_seats()) == 0;
-  if (!storage_.is_current() && !heard_all && !vouch(kin)) return;
+  const bool is_trusted = trusts_disks(context_) && storage_.is_whole() && awaited_ != 0;
+  if (!storage_.is_current() && !heard_all && !vouch(kin) && !is_trusted) return;
   const Epoch start = std::max(storage_.started(), census_.latest_start(kin));
   // A resume beside a lost memory begins stopped, and a disk must have that stop first.
   const auto is_of_run = [&](Epoch saved) {

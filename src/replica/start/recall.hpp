@@ -1,8 +1,8 @@
 // Brings a seat's record of starts up to date while its controller runs, after each start of its
 // host. It keeps these invariants:
 //  - A seat becomes current only from seats that would know of any start that it forgot, from all
-//    of them, from a primary whose couplers have obeyed it since this seat asked, or from the
-//    partner that it had in a LastPair.
+//    of them, or from a primary whose couplers have obeyed it since this seat asked. Where disks
+//    are trusted, its own whole memory will do beside a seat that stays silent.
 //  - A memory becomes whole only once the run has stored a scan.
 //  - A state is set aside only for a run that is live, and never for an earlier birth that few
 //    seats share. For a rival of its own run, that takes proof that no resume has replaced the

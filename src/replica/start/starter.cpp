@@ -59,14 +59,12 @@ bool lacks_anchor_of(const Request& request, Context& context) {
 }
 
 /// Only this seat's own state can be read, and only that one is resumed here.
-bool may_have_ended_on_one_disk(const Census& census, SeatIndex newest, Context& context) {
-  if (census.ran_on_one_disk(newest)) return true;
+std::uint64_t stale_beside(const Census& census, SeatIndex newest, Context& context) {
   // A primary of 0.7.0 leaves a slow controller's spares without a receipt for 20 scans.
   if (newest != context.spec.seat || !census[newest].stored || context.level() < Level::k0_8)
-    return false;
+    return 0;
   const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
-  return has_stale_disk(census, newest, found ? ledger_of(*found).run_from : 0,
-                        context.spec.period);
+  return stale_disks(census, newest, found ? ledger_of(*found).run_from : 0, context.spec.period);
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -142,6 +140,7 @@ void Starter::rest() {
   phase_ = Phase::resting;
   lost_ = says_lost_ = false;
   seen_run_ = true;
+  rebooted_ = 0;
   unattended_.rest();
   awaited_ = 0;
   rival_heard_at_ = Instant::min();
@@ -239,7 +238,12 @@ void Starter::on_recording(const wire::Report& report) {
 }
 
 void Starter::on_vote(const wire::Vote& vote) {
-  if (phase_ != Phase::fencing || vote.ticket != ticket_) return;
+  if (!recording() || vote.ticket != ticket_) return;
+  if (phase_ == Phase::recording) {
+    has_told_a_coupler_ = true;
+    if (is_enough(recorded_, agreed_)) next_at_ = Instant::min();
+    return;
+  }
   answered_ &= ~bit(vote.post);
   if (answered_ == 0) next_at_ = Instant::min();
 }
@@ -247,7 +251,7 @@ void Starter::on_vote(const wire::Vote& vote) {
 void Starter::on_answer(const wire::Answer& answer) {
   if (!active() || recording() || answer.post >= wire::kFirstWitness) return;
   answered_ |= bit(answer.post);
-  stayed_on_ = (stayed_on_ & ~bit(answer.post)) | (answer.applied != 0 ? bit(answer.post) : 0);
+  rebooted_ = (rebooted_ & ~bit(answer.post)) | (answer.applied == 0 ? bit(answer.post) : 0);
   highest_ = std::max(highest_, answer.promised);
   if (answer.applied > last_applied_) life_seen_at_ = context_.now();
   last_applied_ = std::max(last_applied_, answer.applied);
@@ -265,7 +269,18 @@ bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
   // Any one disk that survives must show that the controller has run. See spec/founding.
   const bool is_first = !lost_ && !census_[context_.spec.seat].stored;
   if (is_first && (hosted_seats(context_) & ~recorded & ~marked_) != 0) return false;
-  return is_majority(recorded) && (needed_seats() & ~agreed) == 0;
+  return is_majority(recorded) && (needed_seats() & ~agreed) == 0 &&
+         (could_hide_start() & ~recorded) == 0;
+}
+
+bool Starter::may_start_on_couplers_word() const {
+  return context_.level() >= Level::k0_8 && std::popcount(hosted_seats(context_)) == 3 &&
+         context_.editions.newest().posts != 0 && rebooted_ == 0 && !trusts_disks(context_);
+}
+
+std::uint64_t Starter::could_hide_start() const {
+  if (lost_ || has_told_a_coupler_ || !may_start_on_couplers_word()) return 0;
+  return census_[context_.spec.seat].stored ? hosted_seats(context_) : 0;
 }
 
 bool Starter::gives_way(Instant now) {
@@ -297,10 +312,7 @@ void Starter::judge(SeatIndex newest, Instant now) {
   const bool was_lost = lost_;
   lost_ = refuted || verdict.unproven || verdict.starters != 0;
   rests_on_everyone_ = verdict.rests_on_everyone;
-  absence_.can_be_spared = lost_ && can_spare_silent_seat(census_, newest, last_applied_, context_);
-  absence_.follows_clean_end = absence_.can_be_spared && !refuted && verdict.starters == 0;
-  absence_.is_vouched_for = absence_.follows_clean_end && (stayed_on_ & answered_) != 0 &&
-                            !supersedes(highest_, census_[newest].stored_epoch);
+  judge_absence(newest, !refuted && verdict.starters == 0);
   finds_no_run_ = !census_[newest].stored && !follows_a_lost_run();
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
   const Instant long_ago = now - kPatience;
@@ -310,8 +322,25 @@ void Starter::judge(SeatIndex newest, Instant now) {
   says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
+void Starter::judge_absence(SeatIndex newest, bool seems_clean) {
+  absence_ = {};
+  // A run of release 0.7.0 did not wait for a third disk.
+  if (!lost_ || !nothing_is_seen_missing(census_, newest, last_applied_, context_) ||
+      (newest == context_.spec.seat && storage_.stored_level() < Level::k0_8))
+    return;
+  const wire::Report& last = census_[newest];
+  const bool couplers_vouch =
+      may_start_on_couplers_word() && heard_all_couplers() && highest_ <= last.stored_epoch;
+  const bool disks_vouch =
+      trusts_disks(context_) && census_.whole(last.disk.birth) == census_.reported();
+  absence_.is_vouched_for = seems_clean && (couplers_vouch || disks_vouch);
+  absence_.can_be_spared = absence_.is_vouched_for || disks_would_show_a_write(context_);
+  absence_.follows_clean_end = seems_clean && absence_.can_be_spared;
+}
+
 bool Starter::has_consent(SeatIndex newest) const {
-  return restarts_unasked() && census_[newest].disk.revision >= context_.spec.past.restarts_since;
+  return restarts_unasked(context_) &&
+         census_[newest].disk.revision >= context_.spec.past.restarts_since;
 }
 
 bool Starter::spares_a_seat() const {
@@ -322,16 +351,22 @@ bool Starter::resumes_unasked(Instant now) const {
   const SeatIndex own = context_.spec.seat;
   // Only an operator gives up all retained values.
   if (!census_[own].stored || !(has_consent(own) || absence_.is_vouched_for)) return false;
-  return missed_ == 0 ||
-         (absence_.can_be_spared && now >= std::max(since_, life_seen_at_) + kPatienceWithOne);
+  if (missed_ == 0) return true;
+  if (!absence_.can_be_spared || now < std::max(since_, life_seen_at_) + kPatienceWithOne)
+    return false;
+  // If the hosts went one after another, the silent one may have run on for any time.
+  return absence_.follows_clean_end ||
+         context_.members.meet_every_majority(census_.reported() &
+                                              ~stale_beside(census_, own, context_));
 }
 
 StopDoubt Starter::doubt_of(SeatIndex newest) const {
   // Servers seldom lose power together, and nothing shows that the last one took a stop.
-  const bool trusts_disks = has_consent(newest) || absence_.is_vouched_for;
-  if (census_.bad_disks(newest) != 0 || (missed_ != 0 && !(trusts_disks && spares_a_seat())))
+  const bool trusts_last_disk = has_consent(newest) || absence_.is_vouched_for;
+  if (census_.bad_disks(newest) != 0 || (missed_ != 0 && !(trusts_last_disk && spares_a_seat())))
     return StopDoubt::missing_disk;
-  if (!trusts_disks && may_have_ended_on_one_disk(census_, newest, context_))
+  if (!trusts_last_disk &&
+      (census_.ran_on_one_disk(newest) || stale_beside(census_, newest, context_) != 0))
     return StopDoubt::one_disk;
   return couplers_are_ahead(census_, newest, last_applied_, context_.spec) ? StopDoubt::old_state
                                                                            : StopDoubt::none;
@@ -364,11 +399,6 @@ bool Starter::is_repeat() const {
   if (request_ == nullptr || request_->id == 0 || !census_[context_.spec.seat].stored) return false;
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
   return found && find_write(ledger_of(*found), request_->id) != nullptr;
-}
-
-bool Starter::restarts_unasked() const {
-  const Provenance& revision = context_.editions.newest().provenance;
-  return revision.restarts_unasked.value_or(context_.spec.restarts_unasked);
 }
 
 bool Starter::is_on_duty() const {
@@ -508,7 +538,7 @@ void Starter::begin_recording(Instant now) {
     highest_ = add_resume(pedigree_, std::max(highest_, left_in), missed_);
   }
   highest_ = start_ = wire::epoch_above(highest_, context_.spec.seat);
-  has_fenced_ = false;
+  has_fenced_ = has_told_a_coupler_ = false;
   has_acted_ = spares_a_seat() || (request_ != nullptr && request_->force);
   seek_agreement(now);
 }
@@ -553,6 +583,12 @@ std::optional<Launch> Starter::go_on_recording(Instant now) {
   if (is_enough(recorded_, agreed_)) return lost_ && !has_fenced_ ? fence(now) : launch();
   next_at_ = now + std::clamp((now - recording_since_) / 2, kRecordRetry, kLongestRecordRetry);
   ask_to_record();
+  if (is_majority(recorded_) && could_hide_start() != 0) {
+    context_.to_posts(
+        context_.editions.newest().posts,
+        wire::Claim{
+            wire::Step::promise, start_, start_, {}, wire::kNoSeat, ticket_, context_.address()});
+  }
   return std::nullopt;
 }
 

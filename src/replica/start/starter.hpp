@@ -5,8 +5,11 @@
 //  - A majority of seats has the start on disk before anything is released, so that two starts
 //    exclude each other, and no older state passes for the last one again.
 //  - A start that it gives up is on record as such, so that it hides nothing and blocks nothing.
-//  - Unless forced, a resume has every confirmed write: any two seats may have had one, so all
-//    but one have shown their disks and given up their copies.
+//  - Unless forced, a resume has every confirmed write, though one disk may be an older copy. So
+//    all seats have shown their disks and given up their copies, or all but one where a third disk
+//    or the couplers would know of a write that those lack.
+//  - No run of three seats begins while a disk and every coupler still vouch for the last one's
+//  end.
 //  - Beside a silent seat, whose run may go on, a resume first sees that enough disks take writes.
 //    It then fences every segment that is not declared off, and has the seats agree once more.
 //  - A resume begins stopped unless the disks show that they have every stop.
@@ -56,7 +59,9 @@ class Starter {
   [[nodiscard]] bool starting() const { return active() && !seen_run_; }
   [[nodiscard]] bool recording() const { return phase_ >= Phase::recording; }
   [[nodiscard]] bool lost() const { return active() && says_lost_; }
-  [[nodiscard]] bool restarts_unasked() const;
+  /// Whether this seat and one other may yet start from its state, if their couplers have stayed
+  /// on.
+  [[nodiscard]] bool may_start_on_couplers_word() const;
   [[nodiscard]] bool misses_seats() const { return missed_ != 0; }
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
@@ -72,6 +77,9 @@ class Starter {
   /// The seats that must agree besides a majority, because any may have had a later scan.
   [[nodiscard]] std::uint64_t needed_seats() const;
   [[nodiscard]] bool is_enough(std::uint64_t recorded, std::uint64_t agreed) const;
+  /// The seats that agree to a clean start, and could still pass the last run's end off as the
+  /// latest.
+  [[nodiscard]] std::uint64_t could_hide_start() const;
   [[nodiscard]] Duration backoff(Instant now) const;
   /// It resumes, and some seat knows of an earlier start.
   [[nodiscard]] bool follows_a_lost_run() const;
@@ -86,6 +94,7 @@ class Starter {
   /// Whether some seat has a copy, or is starting one. If so, this attempt is over.
   bool gives_way(Instant now);
   void judge(SeatIndex newest, Instant now);
+  void judge_absence(SeatIndex newest, bool seems_clean);
   /// The description lets the state at that seat restart with no operator.
   [[nodiscard]] bool has_consent(SeatIndex newest) const;
   /// It has a request that goes on beside a silent seat, and gives up no write.
@@ -125,16 +134,18 @@ class Starter {
   bool rests_on_everyone_ = false;
   /// What the last survey showed beside one silent seat.
   struct {
-    /// As can_spare_silent_seat.
+    /// The newest state has every confirmed write.
     bool can_be_spared = false;
     /// Besides, the newest state ended a run, and nothing tells of a later one.
     bool follows_clean_end = false;
-    /// Nor does a coupler that has stayed on, which any run without all seats would have fenced.
+    /// And something would: the couplers, which have all stayed on, or disks that are trusted.
     bool is_vouched_for = false;
   } absence_;
   bool finds_no_run_ = false;
   bool seen_run_ = false;
   bool has_fenced_ = false;
+  /// A segment has promised the epoch of a clean start.
+  bool has_told_a_coupler_ = false;
   /// The request may have ended a run, so it can no longer be refused.
   bool has_acted_ = false;
   Request* request_ = nullptr;
@@ -168,8 +179,8 @@ class Starter {
   std::optional<std::uint64_t> sound_disks_;
   /// Segments that answered the survey. Each leaves the set once it is fenced.
   std::uint64_t answered_ = 0;
-  /// Those that have applied a scan since they booted, by their last answer.
-  std::uint64_t stayed_on_ = 0;
+  /// Those that have applied no scan since they booted, by their last answer.
+  std::uint64_t rebooted_ = 0;
   Epoch highest_{};
   Epoch start_{};
   wire::Birth birth_ = 0;

@@ -47,6 +47,7 @@ void Storage::retry(const Image& image) {
   revision_ = image.ledger().revision;
   move_ = image.ledger().move;
   stored_pedigree_ = image.ledger().pedigree;
+  stored_level_ = image.ledger().level;
   note_start(Epoch::none, stored_pedigree_);
   offered_fault_ = static_cast<bool>(image.ledger().fault());
   retry_at_ = kNever;

@@ -24,6 +24,7 @@ class Storage {
         revision_(on_disk.revision),
         move_(on_disk.move),
         stored_pedigree_(on_disk.pedigree),
+        stored_level_(on_disk.stored_level),
         origin_(on_disk.origin) {
     start_.pedigree.join(stored_pedigree_);
     context_.take_membership(start_.membership);
@@ -70,6 +71,7 @@ class Storage {
   [[nodiscard]] std::uint64_t anchor() const { return anchor_; }
   [[nodiscard]] std::uint32_t revision() const { return revision_; }
   [[nodiscard]] const wire::Pedigree& stored_pedigree() const { return stored_pedigree_; }
+  [[nodiscard]] Level stored_level() const { return stored_level_; }
   [[nodiscard]] bool ran_since_move() const { return move_ == context_.spec.past.move; }
   /// Those on its disk, but for a newer one of the revision.
   [[nodiscard]] wire::Holds holds() const;
@@ -126,6 +128,7 @@ class Storage {
   std::uint32_t revision_;
   std::uint64_t move_;
   wire::Pedigree stored_pedigree_;
+  Level stored_level_;
   wire::LogOrigin origin_;
   bool is_current_ = false;
   std::uint64_t offered_writes_ = 0;

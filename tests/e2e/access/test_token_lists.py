@@ -159,6 +159,18 @@ class TrustTest(LostRevocationCase):
         with known_bug("kb23-restart-beside-dead-host-stops-tokens", "200 not found in .503"):
             self.assertIn(200, [self.call("host2", token) for _ in range(20)])
 
+    def test_nor_is_it_where_disks_are_trusted(self):
+        self.run_vplc("deploy", self.plant)
+        self.rewrite_plant("trust_disks = true\n" + self.plant.read_text())
+        self.run_vplc("deploy", self.plant)
+        token, revoked = self.issue("anna"), self.issue("ben")
+        self.kill("host3")
+        self.revoke_from_a_desk("ben")
+        self.kill("host2")
+        self.bring_back("host2")
+        self.wait_for_answer("host2", token, 200)
+        self.assertEqual(self.call("host2", revoked), 401)
+
     def test_with_too_few_hosts_it_revokes_nothing(self):
         token = self.issue("anna")
         self.kill("host2", "host3")

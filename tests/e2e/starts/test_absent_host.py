@@ -11,14 +11,36 @@ class AbsentHostTest(test_unattended.UnattendedCase):
         self.assertEqual(self.read("line", "Setpoint"), 4711)
         self.run_vplc("write", self.plant, "line", "Setpoint", "4712")
 
-    def test_a_restart_does_without_the_last_primary(self):
+    def trust_disks(self):
+        self.rewrite_plant("trust_disks = true\n" + self.plant.read_text())
+
+    def test_an_old_disk_beside_it_loses_no_write(self):
         self.begin()
+        log = self.folder / "data/host2/retained.log"
+        old = log.read_bytes()
+        self.signal_host("host1", signal.SIGKILL)
+        self.run_vplc("write", self.plant, "line", "Setpoint", "4712")
+        self.cut_the_power_and_boot([], with_field=False)
+        log.write_bytes(old)
+        self.boot(["host1", "host2"])
+        self.wait_for(lambda: "needs host3." in self.run_vplc(
+            "resume", self.plant, "line", statuses=(1,)).stderr, "the refusal")
+        self.start("host", self.plant, "host3")
+        self.wait_for(self.restarts, "the restart")
+        self.assertEqual(self.read("line", "Setpoint"), 4712)
+
+    def test_a_restart_does_without_the_last_primary_once_disks_are_trusted(self):
+        self.begin()
+        self.run_vplc("deploy", self.plant)
+        self.trust_disks()
+        self.assertIn("~ trust_disks = true", self.run_vplc("deploy", self.plant).stdout)
         primary = self.status_of("line")["primary"]
         self.cut_the_power_and_boot([host for host in test_unattended.HOSTS if host != primary])
         self.expect_it_to_run_with_its_write()
         self.assertGreater(self.read("line", "AtFirst"), 0)
 
     def test_a_plain_resume_does_without_it_and_begins_stopped(self):
+        self.trust_disks()
         self.begin('"restart"', '"wait"')
         others = test_unattended.HOSTS[1:]
         self.cut_the_power_and_boot(others)
@@ -41,6 +63,7 @@ class AbsentHostTest(test_unattended.UnattendedCase):
         self.assertEqual(self.restarts(), [])
 
     def test_a_resume_names_the_host_that_the_others_left_running(self):
+        self.trust_disks()
         self.begin()
         for host in self.live[1:3]:
             host.terminate()

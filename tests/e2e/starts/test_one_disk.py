@@ -37,14 +37,14 @@ class OneDiskTest(HostsCase):
         self.assertNotIn("STOPPED", self.resume_after_a_power_cut("--start"))
         self.assert_runs_with(4711)
 
-    def test_a_resume_takes_all_that_a_missing_host_holds_up_after_a_clean_stop(self):
+    def test_force_resumes_all_that_a_missing_host_holds_up_after_a_clean_stop(self):
         self.stop_hosts()
         self.interrupt(self.field)
         self.field = self.start("field", self.plant, "field")
         for host in "ab":
             self.start_host(host)
         self.wait_for_state("starting")
-        self.assertIn("1 of 1", self.run_vplc("resume", self.plant, "--lost").stdout)
+        self.assertIn("1 of 1", self.run_vplc("resume", self.plant, "--lost", "--force").stdout)
         self.wait_for_state("stopped")
         self.assertEqual(self.read("steady", "Setpoint"), 4711)
 

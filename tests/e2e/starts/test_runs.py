@@ -16,7 +16,7 @@ class RunsTest(PlantCase):
     def test_a_resume_names_the_host_it_needs_and_the_log_tells_what_was_restored(self) -> None:
         (name,) = self.controllers
         names = ["host01", "host02", "host03"]
-        field = self.start("field", self.plant, "field1")
+        self.start("field", self.plant, "field1")
         hosts = [self.start("host", self.plant, host) for host in names]
         self.wait_until_whole()
         self.wait_for(lambda: self.origins() == ["initial_values"], "the first run in the log")
@@ -32,17 +32,14 @@ class RunsTest(PlantCase):
         resume = ("resume", self.plant, name)
 
         def is_refused_for_want_of_the_last_host() -> bool:
-            return "running on host03," in self.run_vplc(*resume, statuses=(1,)).stderr
+            return "needs host03." in self.run_vplc(*resume, statuses=(1,)).stderr
 
-        self.interrupt(field)
         for each in names[:2]:
             self.start("host", self.plant, each)
         self.wait_for(is_refused_for_want_of_the_last_host, "the refusal")
         for _ in range(5):
             self.assertTrue(is_refused_for_want_of_the_last_host())
         self.start("host", self.plant, names[2])
-        self.wait_for_state("lost")
-        self.start("field", self.plant, "field1")
         self.wait_for(lambda: self.run_vplc(*resume, statuses=(0, 1)).returncode == 0, "a resume")
         self.wait_for(lambda: self.origins() == ["initial_values", "disk"], "the second run")
         self.wait_for_state("stopped")

@@ -139,8 +139,7 @@ class UnattendedTest(UnattendedCase):
     def wait_without_host3(self):
         self.begin()
         self.run_vplc("deploy", self.plant)
-        # With its couplers silent too, host3 may still be driving them.
-        self.cut_the_power_and_boot(HOSTS[:2], with_field=False)
+        self.cut_the_power_and_boot(HOSTS[:2])
         self.wait_for(lambda: "restarts by itself once it hears host3" in self.run_vplc(
             "status", self.plant, statuses=(0, 1)).stdout, "the warning")
 

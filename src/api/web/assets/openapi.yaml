@@ -730,7 +730,7 @@ components:
           description: Every reason why the program does not run. The last three end by themselves
           items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
-        seats_changing: {type: boolean, description: "It is taking in a host, or letting one go"}
+        seats_changing: {type: boolean, description: "It has yet to take in a host, or to let one go"}
         lacks_witness: {type: boolean, description: "Neither a coupler nor a third host would let its standby take over, so it is not protected"}
         stop_on_one_disk: {type: boolean, description: "An operator has stopped it, and no second disk is known to have that"}
         stops_with_rack: {type: string, description: "A rack that has all its copies, or a copy and most of its witnesses, though it has hosts in racks enough"}
@@ -846,6 +846,7 @@ components:
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
         counted: {type: integer, description: "From the owner: a bit for each seat that counts in the controller's majorities"}
         seats_changing: {type: boolean, description: "From the owner: a seat is coming or going"}
+        seats_to_change: {type: boolean, description: "From the owner: other seats are to count than those that do"}
         writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write, or with three hosts or more no standby has saved one"}
         forces: *count
         scan_ns: *total
