@@ -18,6 +18,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A survey is the compiler going on past its errors, and a stand-in is an ordinary file | [The survey](survey.md) |
 | | Fault routines run in place of the instruction, links carry messages, and code that nothing calls needs no support | [Real machines' projects](real-projects.md) |
 | | A program changes between two scans, and each value is carried, read afresh or asked about | [Online change](online-change.md), [values after a change](values-after-a-change.md) |
+| | A slow task runs in slices of counted work, on shared variables | [Task slices](task-slices.md) |
 | | An axis is a variable, and its position is a function of the time | [Motion](motion.md) |
 | Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md), [a missing server](one-missing-server.md) |
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |

@@ -15,6 +15,7 @@
 #include "plant/keys/keys.hpp"
 #include "replica/maybe_locked.hpp"
 #include "st/links.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::api {
 namespace {
@@ -142,6 +143,7 @@ class HostBackend final : public Backend {
         report.seats.back().stands_still =
             still != snapshot.standstills.end() && still->second > client::kStatusTimeout;
         add_coupler_alarms(seat, report);
+        add_task_alarm(seat, report);
       }
     }
     return report;
@@ -215,6 +217,19 @@ class HostBackend final : public Backend {
         "the right description");
     add(seat.activity.latches_in_alarm(os::now()),
         "{} may have missed pulses on the latched inputs of {}, so its counts may be short");
+  }
+
+  void add_task_alarm(const SeatStatus& seat, client::HostReport& report) const {
+    if (seat.role != replica::Role::primary || !seat.activity.has_lately_overrun(os::now())) return;
+    const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(seat.controller);
+    if (loaded == nullptr || !wiring_.contains(seat.controller)) return;
+    const std::string task = st::task_name(*loaded->program, seat.activity.overrun_task);
+    if (task.empty()) return;  // A deploy has replaced it.
+    report.alarms.push_back(fmt::format(
+        "task {} of {} came due before its last run had ended, so it runs late. Give it less work, "
+        "a longer INTERVAL or a larger SLICE",
+        task,
+        std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id)->name));
   }
 
   [[nodiscard]] client::SeatReport explain(const SeatStatus& seat) const {

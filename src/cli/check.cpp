@@ -101,6 +101,12 @@ std::vector<std::string> try_programs(plant::Plant& plant, const Programs& progr
       if (needs_cost) longest[index] = profile.longest;
       if (needs_bytes) controller.scan_bytes = profile.changed_bytes;
       if (needs_bytes) sent[index] = profile.sent;
+      if (!profile.overrun_task.empty()) {
+        faults[index] = fmt::format(
+            "task {} of {} came due before its last run had ended, in a trial run on simulated "
+            "inputs. Give it less work, a longer INTERVAL or a larger SLICE",
+            profile.overrun_task, controller.name);
+      }
       if (profile.fault) {
         faults[index] = fmt::format("{} faulted in a trial run on simulated inputs: {}",
                                     controller.name, program.describe(profile.fault));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 
 namespace vplc::cli {
 
@@ -20,6 +21,7 @@ std::vector<Argument> ProgramOptions::after(std::vector<Argument> own) {
         "How CODESYS or TwinCAT stores text: windows-1252 or utf-8"},
        {"--tag", &tags_, "Of a Logix export: an entry of `tags`, as Rack:I.Data=%ID0:DINT"},
        {"--leave-out", &given.dialect.left_out, "A safety task that another controller runs"},
+       {"--slice", &slices_, "A task's operations in each scan, as MainTask=2000000"},
        {"--step-budget", &given.step_budget, "Loop rounds that one scan may take"}});
   return own;
 }
@@ -37,6 +39,13 @@ st::CompileOptions ProgramOptions::read() {
     const std::size_t sign = entry.find('=');
     if (sign == std::string::npos) throw InputError("--tag needs a tag, a '=' and an address");
     given.dialect.wired_tags.emplace_back(entry.substr(0, sign), entry.substr(sign + 1));
+  }
+  for (const std::string_view slice : slices_) {
+    const std::size_t sign = slice.find('=');
+    const auto work = parse_number<std::int32_t>(slice.substr(sign + 1));
+    if (sign == std::string_view::npos || !work || *work < 1)
+      throw InputError("--slice must be a task and its operations, such as MainTask=2000000");
+    given.dialect.slices.emplace_back(slice.substr(0, sign), *work);
   }
   return given;
 }

@@ -21,6 +21,7 @@ class ProgramOptions {
  private:
   std::map<std::string, std::string> settings_{{"addresses", "bytes"}};
   std::vector<std::string> tags_;
+  std::vector<std::string> slices_;
 };
 
 }  // namespace vplc::cli

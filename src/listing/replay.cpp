@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "st/check/folding.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::listing {
 namespace {
@@ -94,7 +95,8 @@ class Flags {
 Replay::Replay(const Trace& trace, const st::ImagePlan& plan, const Scan& scan)
     : trace_(trace), plan_(plan), scan_(scan) {
   // While a scan runs, a shared address is not where the trace has it.
-  is_sound_ = scan.ran && trace.is_whole && plan.shared.empty() && attempt();
+  is_sound_ = scan.ran && trace.is_whole && plan.shared.empty() &&
+              !st::has_run_flag(scan.after, st::kRanSlice) && attempt();
   if (!is_sound_) values_.assign(trace.steps.size(), kNoValue);
   values_[kFalse] = 0;
 }

@@ -46,6 +46,9 @@ struct Activity {
   /// The couplers that have lately said kStatusLostEdges, and when the last did.
   CouplerSet lossy_latches = 0;
   Instant edges_lost_at{};
+  /// When a task last came due before its run had ended, and its number for `st::task_name`.
+  Instant overran_at{};
+  std::uint32_t overrun_task = 0;
   /// Scans in which the program faulted.
   std::uint32_t faults = 0;
   Moves takeovers;
@@ -103,6 +106,10 @@ struct Activity {
   }
   [[nodiscard]] CouplerSet latches_in_alarm(Instant now) const {
     return now - edges_lost_at < std::chrono::minutes(1) ? lossy_latches : 0;
+  }
+
+  [[nodiscard]] bool has_lately_overrun(Instant now) const {
+    return overran_at != Instant{} && now - overran_at < std::chrono::minutes(1);
   }
 
   void note_reading(std::size_t coupler, bool only_reads) {

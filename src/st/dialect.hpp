@@ -34,6 +34,8 @@ struct Dialect {
   Strings strings = Strings::unstated;
   /// The tasks of a Logix export that another controller runs.
   std::vector<std::string> left_out;
+  /// The SLICE of each of these tasks, which a vendor's file cannot state.
+  std::vector<std::pair<std::string, std::uint32_t>> slices;
 
   /// Takes the setting `addresses`, `tool`, `order` or `strings`, as a description or an option
   /// words it. Throws InputError, which lists the choices.

@@ -11,5 +11,9 @@ inline constexpr std::string_view kPrescanned = "__Logix:Prescanned";
 inline constexpr std::string_view kPrescanSuffix = " (prescan)";
 /// The PROGRAM that copies the inputs of a Logix export to their tags.
 inline constexpr std::string_view kLogixInputs = "__Inputs";
+/// A DINT that UID raises and UIE lowers. No slice ends while it is above 0.
+inline constexpr std::string_view kLogixHolds = "__Logix:Holds";
+/// The one that copies tags to their outputs, after all tasks.
+inline constexpr std::string_view kLogixOutputs = "__Outputs";
 
 }  // namespace vplc::st

@@ -5,6 +5,7 @@
 // carries them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "st/program.hpp"
@@ -63,6 +64,13 @@ class Presses {
 
   /// Goes around the program's code. `counts_scans`: it has slow tasks.
   void begin_scan(ByteSpan image, bool counts_scans);
+  /// Call it before `end_scan`. It holds them for one more scan, if this would be their last and
+  /// `is_unseen` for some button and the scans that it has been held.
+  void prolong_if(const auto& is_unseen) {
+    if (age_ + 1 != hold_ || hold_ == INT16_MAX) return;
+    const auto waits = [&](Button button) { return button.is_live() && is_unseen(button, hold_); };
+    if (std::ranges::any_of(buttons_, waits)) ++hold_;
+  }
   void end_scan(ByteSpan image, std::uint8_t* marks);
   /// For a scan that does not run the program, so that no jog comes late.
   void interrupt();

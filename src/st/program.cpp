@@ -15,6 +15,7 @@
 #include "st/presses.hpp"
 #include "st/runtime/native_code.hpp"
 #include "st/study.hpp"
+#include "st/task_runs.hpp"
 #include "st/translate.hpp"
 #include "st/wrapped_program.hpp"
 
@@ -29,6 +30,18 @@ std::uint64_t digest_of(const Source& source) {
   return XXH3_64bits(source.text.data(), source.text.size());
 }
 
+bool may_use(const SlowTask& task, std::uint64_t first_bit, std::uint64_t end_bit) {
+  return std::ranges::any_of(task.ranges, [&](const auto& range) {
+    return range.first < end_bit && first_bit < range.second;
+  });
+}
+
+TaskRecord record_at(ByteView image, std::uint32_t offset) {
+  TaskRecord record;
+  std::memcpy(&record, &image[offset], sizeof record);
+  return record;
+}
+
 class CompiledProgram final : public Program {
  public:
   CompiledProgram(Origin origin, Translation translation, const CompileOptions& options)
@@ -36,6 +49,7 @@ class CompiledProgram final : public Program {
         module_(std::move(translation.module)),
         plan_(translation.plan),
         slow_tasks_(std::move(translation.slow_tasks)),
+        task_records_(std::move(translation.emitted.task_records)),
         sites_(std::move(translation.emitted.fault_sites)),
         places_(std::move(translation.places)),
         causes_(std::move(translation.emitted.causes)),
@@ -81,6 +95,8 @@ class CompiledProgram final : public Program {
     Presses presses(all);
     presses.begin_scan(all, has_slow_tasks());
     const Fault fault = fault_of(code_.scan(image, time.count(), marks));
+    presses.prolong_if(
+        [&](Button button, std::uint32_t held) { return is_unseen(button, held, all); });
     presses.end_scan(all, marks_writes_ ? marks : nullptr);
     return fault;
   }
@@ -92,12 +108,9 @@ class CompiledProgram final : public Program {
   [[nodiscard]] std::vector<std::int64_t> slow_tasks_of(const Tag& tag) const override {
     const std::uint64_t first = 8ULL * tag.region.offset + tag.bit.value_or(0);
     const std::uint64_t end = first + (tag.bit ? 1 : 8ULL * tag.region.size);
-    const auto overlaps = [&](const auto& range) {
-      return range.first < end && first < range.second;
-    };
     std::vector<std::int64_t> intervals;
     for (const SlowTask& task : slow_tasks_) {
-      if (std::ranges::any_of(task.ranges, overlaps)) intervals.push_back(task.scans);
+      if (task.scans > 1 && may_use(task, first, end)) intervals.push_back(task.scans);
     }
     return intervals;
   }
@@ -152,6 +165,7 @@ class CompiledProgram final : public Program {
   [[nodiscard]] const Meanings& meanings() const { return meanings_; }
   [[nodiscard]] const ImagePlan& plan() const { return plan_; }
   [[nodiscard]] const TagIndex& index() const { return tags_; }
+  [[nodiscard]] const auto& task_records() const { return task_records_; }
 
   [[nodiscard]] Bytes set_up_with(std::span<const GivenValue> values) const {
     if (values.empty() || module_->start.body.empty()) return image_;
@@ -185,6 +199,24 @@ class CompiledProgram final : public Program {
   }
 
  private:
+  /// Whether a task that may use it has had no whole run in the last `held` scans, as far as its
+  /// record shows.
+  [[nodiscard]] bool is_unseen(Button button, std::uint32_t held, ByteView image) const {
+    for (const auto& [task, offset] : task_records_) {
+      const TaskRecord run = record_at(image, offset);
+      const std::uint64_t last = run.slices_of_last_run;
+      const std::uint64_t since_last_began = run.slices != 0
+                                                 ? run.slices + std::max(last, task->every)
+                                             : run.is_owed != 0 ? last + task->every
+                                                                : last;
+      if (task->every > held || since_last_began <= held) continue;
+      for (const SlowTask& program : slow_tasks_) {
+        if (program.long_task == task && may_use(program, button.bit, button.bit + 1)) return true;
+      }
+    }
+    return false;
+  }
+
   void join_twins(ByteSpan image) const {
     for (const Twin& twin : twins_) {
       for (std::uint32_t at = 0; twin.both_ways && at < twin.member.size; ++at)
@@ -245,6 +277,7 @@ class CompiledProgram final : public Program {
   std::unique_ptr<const Module> module_;  ///< Owns the types that tags point to.
   ImagePlan plan_;
   std::vector<SlowTask> slow_tasks_;
+  decltype(EmittedProgram::task_records) task_records_;
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> places_;
   std::map<std::uint32_t, std::string> causes_;
@@ -300,6 +333,18 @@ std::vector<Source> Origin::read_again() const {
 std::span<const TaskQueue> task_queues(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr ? compiled->plan().task_queues : std::span<const TaskQueue>();
+}
+
+std::uint32_t overrun_task(const Program& program, ByteView image) {
+  const auto& records = compiled_in(&program)->task_records();
+  const auto overran = [&](const auto& each) { return record_at(image, each.second).overran != 0; };
+  return std::ranges::find_if(records, overran) - records.begin();
+}
+
+std::string task_name(const Program& program, std::uint32_t number) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  if (compiled == nullptr || number >= compiled->task_records().size()) return "";
+  return compiled->task_records()[number].first->name;
 }
 
 const TagIndex* index_of(const Program* program) {

@@ -57,6 +57,10 @@ TEST_F(Upgrade, PlanNamesAMeaningThatChangesThoughNoFileDoes) {
                                                                 .strings = st::Strings::utf8}));
   EXPECT_THAT(preview(plant, stated, present, stored, {}).text,
               StartsWith("same:\n  the tool whose meanings its files have\n"));
+
+  const Revision sliced = revision_of_files(with(", slices = { MainTask = 5000 }"));
+  EXPECT_THAT(decode_revision(encode(sliced)).controllers.at("same").dialect.slices,
+              testing::ElementsAre(testing::Pair("MainTask", 5000)));
 }
 
 }  // namespace

@@ -292,9 +292,10 @@ TEST(LogixMotion, RefusesWhatItLacksByName) {
 }
 
 TEST(LogixExport, IsRefusedIfNothingCalculatesItsCam) {
-  EXPECT_THAT(
-      errors_of(project({"MAPC(S,M,c[0],0,first,1,1,Once,Immediate,0,0,Command,Bi-Directional)"})),
-      HasSubstr("MAPC with a saved profile is not supported"));
+  std::string text =
+      project({"MAPC(S,M,c[0],0,first,1,1,Once,Immediate,0,0,Command,Bi-Directional)"});
+  text.insert(text.find("</Rung>"), "<Comment><![CDATA[This needs no MCCP.]]></Comment>");
+  EXPECT_THAT(errors_of(text), HasSubstr("MAPC with a saved profile is not supported"));
 }
 
 TEST(LogixExport, IsRefusedForWhatCouldOnlyFailWhenItRuns) {

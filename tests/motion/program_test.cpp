@@ -57,8 +57,9 @@ TEST(Library, RefusesToCopyAnAxis) {
       "TYPE Station : STRUCT x : AXIS_REF; END_STRUCT END_TYPE\n"
       "FUNCTION_BLOCK Unit VAR_INPUT x : AXIS_REF; r : REFERENCE TO AXIS_REF; END_VAR "
       "VAR_OUTPUT y : AXIS_REF; END_VAR END_FUNCTION_BLOCK\n";
-  const std::string variables = "a, b : Station; u : Unit;";
-  for (const char* copy : {"a := b;", "a.x := b.x;", "u(x := a.x);", "u(y => a.x);"})
+  const std::string variables = "a, b : Station; u : Unit; i : INT; r : ARRAY[-4..4] OF Station;";
+  for (const char* copy : {"a := b;", "r[-i] := r[i];", "r[(i + 1) * 2] := r[i + 1 * 2];",
+                           "a.x := b.x;", "u(x := a.x);", "u(y => a.x);"})
     EXPECT_THAT(errors_of(units + program_of(variables, copy)), HasSubstr("cannot be copied"));
   EXPECT_EQ(errors_of(units + program_of(variables, "u(r := a.x); u.r REF= b.x; a.x := A.x;")), "");
 }
@@ -169,23 +170,26 @@ TEST(Change, ARestartKeepsNoOutcomeOfARetainedBlock) {
   EXPECT_EQ(rig.get("", "X.Homed Home.Done"), "0 0");
 }
 
-TEST(Change, ARestartMovesNothingByACommandThatIsHeldInASlowTask) {
-  const auto program = compile_text(R"(
+/// The slow task takes so many rounds of a loop before it calls its blocks.
+void expect_no_move_by_a_held_command(int rounds) {
+  const auto program = compile_text(fmt::format(R"(
     VAR_GLOBAL X, Y : AXIS_REF_VIRTUAL := (Acceleration := 1.0E4, Deceleration := 1.0E4); END_VAR
     VAR_GLOBAL RETAIN Go : BOOL; END_VAR
     PROGRAM Fast VAR OfX, OfY : MC_Power; END_VAR
       OfX(Axis := X, Enable := TRUE); OfY(Axis := Y, Enable := TRUE);
     END_PROGRAM
     PROGRAM Idle END_PROGRAM
-    PROGRAM Slow VAR Move, Later, Turn : MC_MoveRelative; Next : BOOL; END_VAR
+    PROGRAM Slow VAR Move, Later, Turn : MC_MoveRelative; Next : BOOL; i : DINT; END_VAR
+      FOR i := 1 TO {} DO ; END_FOR;
       Move(Axis := X, Execute := Go, Distance := 5.0, Velocity := 100.0);
       IF Next THEN Later(Axis := X, Execute := TRUE, Distance := 2.0, Velocity := 100.0); END_IF;
       Turn(Axis := Y, Execute := Y.Powered, Distance := 3.0, Velocity := 100.0);
     END_PROGRAM
     CONFIGURATION C RESOURCE R ON PLC
-      TASK A(INTERVAL := T#2ms); TASK B(INTERVAL := T#10ms); TASK D(INTERVAL := T#10ms);
+      TASK A(INTERVAL := T#2ms); TASK B(INTERVAL := T#10ms); TASK D(INTERVAL := T#10ms, SLICE := 9000);
       PROGRAM F WITH A : Fast; PROGRAM I WITH B : Idle; PROGRAM S WITH D : Slow;
-    END_RESOURCE END_CONFIGURATION)");
+    END_RESOURCE END_CONFIGURATION)",
+                                                rounds));
   Rig rig(program);
   rig.scan(20);
   rig.set("", "Go=1");
@@ -199,6 +203,14 @@ TEST(Change, ARestartMovesNothingByACommandThatIsHeldInASlowTask) {
   rig.set("", "Go=1");
   rig.until("S.Move.Done");
   EXPECT_NEAR(rig["X.SetPosition"], 7, 1e-9);
+}
+
+TEST(Change, ARestartMovesNothingByACommandThatIsHeldInASlowTask) {
+  expect_no_move_by_a_held_command(0);
+}
+
+TEST(Change, ARestartMovesNothingByACommandThatIsHeldInALaterSlice) {
+  expect_no_move_by_a_held_command(7000);
 }
 
 TEST(Listing, ShowsAProgramWithAxes) {

@@ -160,7 +160,7 @@ TEST(Diagnostics, UnsupportedFeaturesAreNamed) {
                  {statement("LD x\nST x"), "Instruction List is not supported"},
                  {statement("{IF defined (X)}"), "conditional compilation is not supported"},
                  {variable("x : ANY_NUM;"), "generic types"},
-                 {"CONFIGURATION C TASK T(SINGLE := go); END_CONFIGURATION", "event tasks"}});
+                 {"CONFIGURATION C TASK T(SINGLE := TRUE); END_CONFIGURATION", "event tasks"}});
 }
 
 TEST(Limits, AreRefusedWithTheirFigure) {

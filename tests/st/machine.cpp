@@ -7,6 +7,7 @@
 #include "base/file.hpp"
 #include "listing/listing.hpp"
 #include "st/meanings.hpp"
+#include "st/task_runs.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::st {
@@ -57,6 +58,7 @@ std::string Machine::scan(int count) {
     }
     const ImagePlan& plan = listing_->document.plan;
     EXPECT_TRUE(fault || !listing_->trace.is_whole || !plan.shared.empty() ||
+                has_run_flag(moved, kRanSlice) ||
                 listing::Replay(listing_->trace, plan, {moved, image_, true, time_}).is_sound())
         << "src/listing does not follow this code as the emitter does";
     marked_lines_ = marks.size() - std::ranges::count(marks, 0);

@@ -62,21 +62,23 @@ listing::Scan scan_in(const Json& json) {
 
 Json json_of(const st::Program& program) {
   const auto& [files, digests, options] = st::origin_of(program);
-  const auto& [addresses, wired_tags, rules, tool, order, strings, left_out] = options.dialect;
+  const auto& [addresses, wired_tags, rules, tool, order, strings, left_out, slices] =
+      options.dialect;
   Json events = Json::array();
   for (const auto& [latched, news] : options.input_events)
     events.push_back({{"latched", latched}, {"news", news}});
-  return {{"files", std::vector<std::string>(files.begin(), files.end())},
-          {"digests", digests},
-          {"program", options.program_name},
-          {"period", options.period.count()},
-          {"step_budget", options.step_budget},
-          {"dialect", std::tie(addresses, wired_tags, rules, tool, order, strings, left_out)},
-          {"input_events", events},
-          {"mark_writes", options.mark_writes},
-          {"cache", options.cache_folder.string()},
-          {"code", program.machine_code().id},
-          {"library", program.machine_code().library.string()}};
+  return {
+      {"files", std::vector<std::string>(files.begin(), files.end())},
+      {"digests", digests},
+      {"program", options.program_name},
+      {"period", options.period.count()},
+      {"step_budget", options.step_budget},
+      {"dialect", std::tie(addresses, wired_tags, rules, tool, order, strings, left_out, slices)},
+      {"input_events", events},
+      {"mark_writes", options.mark_writes},
+      {"cache", options.cache_folder.string()},
+      {"code", program.machine_code().id},
+      {"library", program.machine_code().library.string()}};
 }
 
 /// With the host's own machine code, since the machine may have no gcc.
@@ -100,7 +102,7 @@ std::shared_ptr<const st::Program> program_in(const Json& json) {
                       .period = Duration(json.at("period").get<Duration::rep>()),
                       .step_budget = json.at("step_budget"),
                       .dialect = {dialect.at(0), dialect.at(1), dialect.at(2), dialect.at(3),
-                                  dialect.at(4), dialect.at(5), dialect.at(6)},
+                                  dialect.at(4), dialect.at(5), dialect.at(6), dialect.at(7)},
                       .input_events = events,
                       .mark_writes = json.at("mark_writes"),
                       .cache_folder = json.at("cache").get<std::string>(),

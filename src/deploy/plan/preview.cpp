@@ -47,6 +47,7 @@ std::string describe_sources(const Sources& from, const Sources& to) {
   if (text.empty() && from.files != to.files) text += "  the list of files\n";
   if (from.program_name != to.program_name) text += "  which PROGRAM runs\n";
   if (from.step_budget != to.step_budget) text += "  the step budget\n";
+  if (from.dialect.slices != to.dialect.slices) text += "  the slices of its tasks\n";
   if (from.dialect.addresses != to.dialect.addresses) text += "  what its addresses count\n";
   if (from.dialect.wired_tags != to.dialect.wired_tags) text += "  the addresses of its tags\n";
   if (from.dialect.left_out != to.dialect.left_out) text += "  the tasks that are left out\n";

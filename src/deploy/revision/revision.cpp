@@ -83,6 +83,7 @@ Json additions_of(const Sources& sources) {
   if (sources.dialect.order != st::Order::unstated) json["order"] = sources.dialect.order;
   if (sources.dialect.strings != st::Strings::unstated) json["strings"] = sources.dialect.strings;
   if (!sources.dialect.left_out.empty()) json["leave_out"] = sources.dialect.left_out;
+  if (!sources.dialect.slices.empty()) json["slices"] = sources.dialect.slices;
   return json;
 }
 
@@ -96,6 +97,7 @@ void read_additions(const Json& json, Sources& sources) {
   sources.dialect.order = json.value("order", st::Order::unstated);
   sources.dialect.strings = json.value("strings", st::Strings::unstated);
   if (json.contains("leave_out")) json["leave_out"].get_to(sources.dialect.left_out);
+  if (json.contains("slices")) json["slices"].get_to(sources.dialect.slices);
 }
 
 /// Many controllers share a program, and so its losses.

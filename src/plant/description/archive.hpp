@@ -52,8 +52,8 @@ void visit_members(Part& part, auto& io) {
        standbys, stop, restarts, cost, bytes, wiring, watchdogs, field, model, seats, source_line,
        pinned, empty, numbers, closed, uncounted, founding, seated_in, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, st::Dialect>) {
-    auto& [addresses, wired_tags, rules, tool, order, strings, left_out] = part;
-    io(addresses, wired_tags, rules, tool, order, strings, left_out);
+    auto& [addresses, wired_tags, rules, tool, order, strings, left_out, slices] = part;
+    io(addresses, wired_tags, rules, tool, order, strings, left_out, slices);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
     auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, initial, line] = part;
     io(sender, from, to, valid, substitute, hold, watchdog, period, ring, initial, line);

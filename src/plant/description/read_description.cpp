@@ -70,6 +70,15 @@ void read_wired_tags(const Value& value, const std::string& prefix, st::Dialect&
   }
 }
 
+void read_slices(const Value& value, st::Dialect& dialect) {
+  value.require_rules(dialect.rules, Level::k0_8);
+  if (!value.node().is_table()) value.expected("a table of tasks and their slices");
+  for (const auto& [key, node] : *value.node().as_table()) {
+    const std::string task(key.str());
+    dialect.slices.emplace_back(task, Value(node, task).integer(1, INT32_MAX));
+  }
+}
+
 void read_model(const Table& table, Controller& controller) {
   controller.model.seed = controller.id;
   if (const auto seed = table.find("model_seed")) {
@@ -219,6 +228,7 @@ class Reader {
                                      "program",
                                      "program_name",
                                      "step_budget",
+                                     "slices",
                                      "addresses",
                                      "tool",
                                      "order",
@@ -299,6 +309,7 @@ class Reader {
       task.require_rules(plant_.rules, Level::k0_8);
       controller.dialect.left_out.push_back(task.text());
     }
+    if (const auto slices = table.find("slices")) read_slices(*slices, controller.dialect);
     for (const Value& pattern : table.list("unwired")) controller.unwired.push_back(pattern.text());
     if (const auto cost = table.find("scan_cost")) {
       controller.scan_cost = cost->duration(Duration(1), kLongestPeriod);

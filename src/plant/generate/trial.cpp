@@ -7,11 +7,15 @@
 
 #include "model/catalog.hpp"
 #include "st/limits.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::plant {
 namespace {
 
 static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "a vector must be able to hold an image");
+
+/// For which a trial follows a run.
+constexpr std::uint32_t kMostSlices = 512;
 
 Duration thread_time() {
   timespec time{};
@@ -101,6 +105,10 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     // One clock counts other threads' turns too, and the other its own slow reading.
     return std::min(passed, thread_time() - used);
   };
+  const auto note_overrun = [&] {
+    if (st::has_run_flag(trial.image, st::kOverran))
+      result.overrun_task = st::task_name(program, st::overrun_task(program, trial.image));
+  };
   // A link may take an input too, so it compares the ends of two scans.
   Bytes last;
   for (std::uint32_t scan = 0; scan < scans && !result.fault; ++scan) {
@@ -108,6 +116,7 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     trial.sample();
     before = trial.image;
     const Duration cost = timed_scan();
+    note_overrun();
     if (scan > 0) {
       costs.push_back(cost);
       changes += count_changes(before, trial.image, program.inputs());
@@ -123,6 +132,14 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
   result.cost = std::reduce(costs.begin(), costs.end()) / std::ssize(costs);
   result.longest = std::ranges::max(costs);
   result.changed_bytes = static_cast<std::uint32_t>(changes / costs.size());
+  // A long run shows only at its end whether it fits its interval.
+  for (std::uint32_t scan = 0;
+       scan < kMostSlices && st::has_run_flag(trial.image, st::kMidRun) && !result.fault; ++scan) {
+    trial.sample();
+    result.longest = std::max(result.longest, timed_scan());
+    note_overrun();
+    trial.drive(trial.outputs(), controller.period);
+  }
   // Only a program with slower tasks counts its scans. Each phase is tried, and then the worst
   // again.
   const ByteSpan count = ByteSpan(trial.image).subspan(st::kScanCount.offset, st::kScanCount.size);

@@ -40,6 +40,8 @@ struct ScanProfile {
   /// For each of its outgoing links.
   std::vector<Stirring> sent;
   st::Fault fault;
+  /// A task that came due before its run had ended, or empty.
+  std::string overrun_task;
 };
 
 /// Runs `scans` scans, or up to a fault. The cost and the bytes are their means. The

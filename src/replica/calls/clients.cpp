@@ -9,6 +9,7 @@
 #include "replica/calls/stop_order.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/roles/copy.hpp"
+#include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 #include "wire/reset_message.hpp"
 
@@ -317,6 +318,7 @@ bool Clients::gives_way(Request& request, Image& image, Instant now) {
 std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
+  if (const ByteView patch = steer_runs(image); !patch.empty()) applied_[applied++] = patch;
   st::Presses presses(image.program());
   bool has_pressed = false;
   for (Entry& entry : entries()) {
@@ -372,6 +374,22 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
   }
   if (has_pressed) applied_[applied++] = begin(presses, image);
   return {applied_.data(), applied};
+}
+
+ByteView Clients::steer_runs(Image& image) {
+  if (!st::has_run_flag(image.program(), st::kMidRun)) return {};
+  // A run that went on after its fault would only meet that again.
+  const bool gives_up = static_cast<bool>(image.ledger().fault());
+  const auto awaits_end = [](const Entry& entry) {
+    return entry.stage == Stage::held && entry.request->change;
+  };
+  if (!gives_up && std::ranges::none_of(entries(), awaits_end)) return {};
+  const std::uint8_t bits = gives_up ? 0 : st::kWindDown;
+  const wire::Patch patch{st::kRunFlagsAt, gives_up ? st::kMidRun : st::kWindDown, {&bits, 1}};
+  wire::Writer writer(run_patch_);
+  writer(patch);
+  wire::apply_patches(writer.written(), image.program(), [&](Region part) { image.mark(part); });
+  return writer.written();
 }
 
 ByteView Clients::begin(const st::Presses& presses, Image& image) {

@@ -90,12 +90,17 @@ class Clients {
   bool gives_way(Request& request, Image& image, Instant now);
   /// Puts them into the image, and gives the patches that do the same.
   ByteView begin(const st::Presses& presses, Image& image);
+  /// Has the tasks that run in slices wind down for a change, or give up after a fault. It is a
+  /// patch, as a client's write is, so that a replay does the same. Empty in nearly every scan.
+  ByteView steer_runs(Image& image);
   void obey(const Request& request, Image& image) const;
 
   Instant began_;
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
-  std::array<ByteView, kMostWaiting + kRoomForStops + 1> applied_{};
+  std::array<ByteView, kMostWaiting + kRoomForStops + 2> applied_{};
+  /// One of those, in a scan that tells the tasks to wind down or to give up their runs.
+  std::array<std::uint8_t, 16> run_patch_{};
   /// The last of those, in a scan in which presses begin.
   std::array<std::uint8_t, st::kLineBytes> press_patches_{};
   WriteOrder order_;

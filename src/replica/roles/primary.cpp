@@ -3,6 +3,7 @@
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
 #include "replica/start/evidence.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -19,6 +20,11 @@ constexpr Duration kLongestPairing = 300ms;
 constexpr Duration kDepartureRetry = 20ms;
 /// By then a device with the default `watchdog` has tripped.
 constexpr Cycle kScansOfPressing = 5;
+
+/// A halted program would never end its run, so a change gives that up.
+bool is_mid_run(Copy& copy) {
+  return !copy.ledger().halted() && st::has_run_flag(copy.image.program(), st::kMidRun);
+}
 
 /// Those that have left the roster, but whose watchdog has yet to run out. No primary has counted
 /// their trips.
@@ -228,7 +234,7 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
     hold = std::max(hold, needed ? Clients::Hold::to_its_end : Clients::Hold::for_half_its_time);
   }
   const Duration period = copy_.context.settings_of(newest).period;
-  if (!notifier_.is_ready_for(period)) hold = Clients::Hold::to_its_end;
+  if (!notifier_.is_ready_for(period) || is_mid_run(copy_)) hold = Clients::Hold::to_its_end;
   // A program that is halted can wait for the links itself.
   Exchange* const exchange = copy_.context.exchange;
   const Ledger& ledger = copy_.ledger();
@@ -297,8 +303,9 @@ Turn Primary::scan() {
   if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.refuse_values(copy_.image);
   if (!clients_.empty() && context.devices == nullptr) clients_.pass_on_resets(copy_, began);
   const Roster roster = next_roster(edition.posts != 0 ? edition.couplers | joining : 0, began);
-  // A change that waits for its couplers has its work yet to come.
-  if (joining == 0 || !clients_.holds_a_change()) work_bytes_ += std::exchange(change_bytes_, 0);
+  // A change that waits for its couplers, or for a task, has its work yet to come.
+  if ((joining == 0 && !is_mid_run(copy_)) || !clients_.holds_a_change())
+    work_bytes_ += std::exchange(change_bytes_, 0);
   if (work_bytes_ != 0) group_.warn_of_work(std::exchange(work_bytes_, 0));
   const bool was_running = !copy_.ledger().halted();
   std::optional<wire::Members> members;

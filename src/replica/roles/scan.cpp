@@ -9,6 +9,7 @@
 #include "replica/roles/pace.hpp"
 #include "replica/roles/time_of_day.hpp"
 #include "st/halt_mark.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -199,6 +200,10 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   if (st::Presses::any_in(image.program())) mark_ended_presses(image, input.ran);
   if (!clients.empty()) clients.follow_presses(image, input.ran);
   if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);
+  if (input.ran && st::has_run_flag(image.program(), st::kOverran)) [[unlikely]] {
+    context.activity.overran_at = now;
+    context.activity.overrun_task = st::overrun_task(program, image.program());
+  }
   hold_forces(image);
   copy.samples.note_differences(image);
   if (context.exchange != nullptr) context.exchange->note_differences(image, input);

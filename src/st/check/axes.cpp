@@ -7,6 +7,7 @@
 #include "st/drives.hpp"
 #include "st/halt_mark.hpp"
 #include "st/library/motion.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::st {
 namespace {
@@ -177,10 +178,10 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
       const Wiring wiring = wiring_of(axis, wires, diagnostics);
       before.push_back(call(
           module, axis, "Sense",
-          list_of(
-              make_constant(byte, {static_cast<Integer>(wiring)}, position),
-              make_constant(elementary("ULINT"), {addresses_of(wires)}, position), was_halted,
-              make_constant(elementary("DINT"), {scans_of_first_runs(module, axis)}, position))));
+          list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position),
+                  make_constant(elementary("ULINT"), {addresses_of(wires)}, position), was_halted,
+                  make_constant(elementary("DINT"), {scans_of_first_runs(module, axis)}, position),
+                  with(with(bits, "AND", kMidFirstRun), "<>", 0))));
     });
   }
   before.push_back(assign(

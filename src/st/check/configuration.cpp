@@ -18,7 +18,69 @@ struct Schedule {
   bool is_used = false;
   /// It is due when the count of scans leaves this remainder.
   std::uint64_t phase = 0;
+  const syntax::Task* source = nullptr;
+  bool has_interval = false;
+  bool is_continuous = false;
+  std::optional<Expression> single;
+  std::optional<Integer> slice;
+  const LongTask* long_task = nullptr;
+  /// Of an event task: whether it is due in this scan.
+  const Variable* fired = nullptr;
 };
+
+/// Null for a task that is due in every scan.
+const LongTask* declare_long_task(const Schedule& schedule, Duration period, Module& module) {
+  using enum LongTask::Trigger;
+  // A fifth to a half of the period, for most code: see journal/task-slices.md.
+  const Integer usual_slice = Integer{period.count()} * 3 / 2;
+  constexpr Integer kLargestSlice = INT32_MAX;
+  constexpr Duration kLeastGrace = std::chrono::milliseconds(500);
+  if (schedule.every == 1 && !schedule.single && !schedule.is_continuous) return nullptr;
+  const Integer grace = std::max<Integer>(schedule.every, kLeastGrace / period);
+  return &module.long_tasks.emplace_back(LongTask{
+      std::string(schedule.source->name.text), schedule.position,
+      schedule.single          ? event
+      : schedule.is_continuous ? continuous
+                               : interval,
+      static_cast<std::uint64_t>(schedule.every),
+      static_cast<std::uint64_t>(std::min(schedule.slice.value_or(usual_slice), kLargestSlice)),
+      !schedule.slice,
+      static_cast<std::uint64_t>(std::min<Integer>(schedule.every + grace, UINT32_MAX))});
+}
+
+Expression is_due(const Schedule& schedule) {
+  const auto count = [&](Integer value) {
+    return make_constant(elementary("ULINT"), {value}, schedule.position);
+  };
+  std::vector<Expression> rhythm = list_of(count(schedule.every));
+  if (schedule.phase != 0) rhythm.push_back(count(schedule.phase));
+  return make_intrinsic(schedule.phase != 0 ? "DUE_IN_PHASE" : "DUE", elementary("BOOL"),
+                        std::move(rhythm));
+}
+
+/// As the standard has it: each rising edge of SINGLE, and each interval while it is FALSE.
+Block watch_event(Schedule& schedule, Module& module) {
+  const Position position = schedule.position;
+  // An online change carries them by these names.
+  const auto hidden = [&](std::string_view role) {
+    std::string name = hidden_name(schedule.source->name.text, role);
+    while (module.globals.find(name) != nullptr) name += '_';
+    return &module.globals.add(
+        {name, position, &elementary("BOOL"), Section::global, Storage::global});
+  };
+  const Variable* const level = hidden("Single");
+  const Variable* const fired = schedule.fired = hidden("Fired");
+  const auto of = [&](const Variable* variable) { return make_variable(*variable, position); };
+  const auto but_not = [&](Expression left, const Variable* right) {
+    return apply_binary("AND", position, std::move(left), apply_unary("NOT", of(right), nullptr),
+                        nullptr);
+  };
+  Expression due = but_not(of(level), fired);
+  if (schedule.has_interval)
+    due = apply_binary("OR", position, std::move(due), but_not(is_due(schedule), level), nullptr);
+  return {assign(*fired, of(level)), assign(*level, schedule.single.value()),
+          assign(*fired, std::move(due))};
+}
 
 /// Each slow task, from the quickest, takes the first of the phases in which it meets the others
 /// least often. So a task that is added moves none that is quicker or more urgent.
@@ -99,6 +161,16 @@ std::vector<syntax::Configuration> configurations_of(const syntax::Tree& user) {
   return written;
 }
 
+void require_tasks(const Dialect& dialect, const syntax::Configuration& configuration) {
+  std::vector<std::string> names;
+  for (const syntax::Task& task : configuration.tasks) names.emplace_back(task.name.text);
+  for (const auto& [name, slice] : dialect.slices) {
+    const auto is_it = [key = upper(name)](const std::string& each) { return upper(each) == key; };
+    if (std::ranges::none_of(names, is_it))
+      fail({}, "a slice is given for '{}', but no such task runs{}", name, suggestion(name, names));
+  }
+}
+
 /// A block that runs by itself has no caller, so each VAR_IN_OUT gets a global of its name.
 std::vector<syntax::Expression> connect_in_outs(const Pou& unit, Variables& globals) {
   std::vector<syntax::Expression> connections;
@@ -125,7 +197,9 @@ std::vector<syntax::Expression> connect_in_outs(const Pou& unit, Variables& glob
 void Checker::plan_scan(const syntax::Tree& user, const CompileOptions& options) {
   scope_ = &module_.scan;
   const std::vector<syntax::Configuration> configurations = configurations_of(user);
-  if (options.program_name.empty() && !configurations.empty()) {
+  const bool has_tasks = options.program_name.empty() && !configurations.empty();
+  require_tasks(dialect_, has_tasks ? configurations[0] : syntax::Configuration());
+  if (has_tasks) {
     if (configurations.size() > 1) {
       fail(configurations[1].name.position, "a controller runs one CONFIGURATION");
     }
@@ -170,8 +244,8 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
   std::map<std::pair<std::size_t, std::string>, Schedule*> by_resource;
   std::deque<Schedule> schedules(1);
   for (const syntax::Task& task : configuration.tasks) {
-    Schedule& schedule = schedules.emplace_back(
-        Schedule{.priority = Schedule{}.priority - 1, .position = task.name.position});
+    Schedule& schedule = schedules.emplace_back(Schedule{
+        .priority = Schedule{}.priority - 1, .position = task.name.position, .source = &task});
     tasks[upper(task.name.text)] = &schedule;
     for (const syntax::Expression& setting : task.settings) {
       const std::string key = setting.form == syntax::Form::input ? upper(setting.text) : "";
@@ -179,17 +253,41 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
         schedule.priority = constant_of(setting.operands[0], elementary("UINT")).integer;
         continue;
       }
-      if (key == "SINGLE")
-        fail(setting.position,
-             "event tasks (SINGLE) are not supported; give an INTERVAL, and find the edge with "
-             "R_TRIG");
-      if (key != "INTERVAL") fail(setting.position, "expected INTERVAL or PRIORITY");
+      if (key == "SINGLE" || key == "SLICE" || key == "CONTINUOUS") {
+        if (dialect_.rules < Level::k0_8)
+          fail(setting.position, "{} needs level 0.8. Finish the upgrade first: see `vplc upgrade`",
+               key);
+        const syntax::Expression& given = setting.operands[0];
+        if (key == "SLICE") schedule.slice = constant_of(given, elementary("UDINT")).integer;
+        if (key == "SINGLE") schedule.single = expression_as(given, elementary("BOOL"));
+        if (key == "CONTINUOUS")
+          schedule.is_continuous = constant_of(given, elementary("BOOL")).integer != 0;
+        if (schedule.slice == 0) fail(setting.position, "a SLICE needs at least one operation");
+        if (schedule.single && schedule.single->is_constant()) {
+          fail(setting.position,
+               "event tasks are not supported unless their SINGLE is a BOOL variable");
+        }
+        continue;
+      }
+      if (key != "INTERVAL")
+        fail(setting.position, "expected INTERVAL, PRIORITY, SINGLE, CONTINUOUS or SLICE");
       const Integer interval = constant_of(setting.operands[0], elementary("TIME")).integer;
       if (interval < 0 || interval % period.count() != 0) {
         fail(setting.position, "the interval must be a multiple of the controller's period, {}",
              format_duration(period));
       }
       schedule.every = std::max<Integer>(interval / period.count(), 1);
+      schedule.has_interval = interval != 0;
+    }
+    for (const auto& [name, slice] : dialect_.slices) {
+      if (upper(name) == upper(task.name.text)) schedule.slice = slice;
+    }
+    if (schedule.is_continuous && (schedule.has_interval || schedule.single))
+      fail(task.name.position, "a CONTINUOUS task has neither an INTERVAL nor a SINGLE");
+    if (schedule.slice && schedule.every == 1 && !schedule.single && !schedule.is_continuous) {
+      fail(task.name.position,
+           "this task is due in every scan, so it has no SLICE; give it a longer INTERVAL, or "
+           "CONTINUOUS := TRUE");
     }
     if (!by_resource.try_emplace({task.resource, upper(task.name.text)}, &schedule).second) {
       fail(task.name.position, "there is already a TASK called '{}'", task.name.text);
@@ -206,6 +304,13 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
     schedule_of(instance).is_used = true;
   choose_phases(schedules);
   std::multimap<Integer, Statement> by_priority;
+  for (Schedule& schedule : schedules) {
+    if (!schedule.is_used || dialect_.rules < Level::k0_8) continue;
+    schedule.long_task = declare_long_task(schedule, period, module_);
+    if (!schedule.single) continue;
+    for (Statement& each : watch_event(schedule, module_))
+      by_priority.emplace(schedule.priority, std::move(each));
+  }
   for (const syntax::ProgramInstance& instance : configuration.instances) {
     const Schedule& schedule = schedule_of(instance);
     const auto unit = definitions_.find(upper(instance.program.text));
@@ -215,18 +320,16 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
     }
     Statement when_due{StatementKind::if_then, instance.name.position};
     Branch& branch = when_due.branches.emplace_back();
-    std::vector<Expression> rhythm =
-        list_of(make_constant(elementary("ULINT"), {schedule.every}, schedule.position));
     if (schedule.phase != 0) {
-      rhythm.push_back(make_constant(elementary("ULINT"), {schedule.phase}, schedule.position));
       module_.has_phases = true;
       diagnostics_.note_change(
           schedule.position,
           fmt::format("this task now runs {} later than it did, apart from other slow ones",
                       format_duration(period * schedule.phase)));
     }
-    branch.condition = make_intrinsic(schedule.phase != 0 ? "DUE_IN_PHASE" : "DUE",
-                                      elementary("BOOL"), std::move(rhythm));
+    branch.condition = schedule.fired != nullptr ? make_variable(*schedule.fired, schedule.position)
+                                                 : is_due(schedule);
+    when_due.task = schedule.long_task;
     branch.body.push_back(instantiate(instance));
     if (schedule.every > 1)
       module_.rhythms[upper(instance.name.text)] = {schedule.every, schedule.phase};

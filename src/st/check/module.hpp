@@ -79,6 +79,23 @@ struct Expression {
   [[nodiscard]] bool is_constant() const { return op == Op::constant; }
 };
 
+/// A task that need not end in the scan in which it begins: see emit/slices.cpp.
+struct LongTask {
+  enum class Trigger : std::uint8_t { interval, event, continuous };
+
+  std::string name;
+  Position position;
+  Trigger trigger = Trigger::interval;
+  /// Its interval in scans, or 1.
+  std::uint64_t every = 1;
+  /// The operations that it may take in one scan.
+  std::uint64_t slice = 0;
+  /// Those are the scan's, and more urgent tasks take from them first.
+  bool shares_slice = false;
+  /// A run that needs more slices than this is a fault.
+  std::uint64_t most_slices = 0;
+};
+
 struct Statement;
 using Block = std::vector<Statement>;
 
@@ -103,6 +120,10 @@ struct Statement {
   bool exits = false;            ///< Holds an EXIT or CONTINUE of an enclosing loop.
   bool returns = false;          ///< Holds a RETURN.
   bool is_charged = true;        ///< The rounds of this FOR count towards the budget of steps.
+  /// This IF puts a task's own view of an input in place, where the two differ.
+  bool shows_input = false;
+  /// This IF of `Module::scan` runs one program of that task.
+  const LongTask* task = nullptr;
 };
 
 inline std::uint32_t size_of(std::span<const Statement> body) {
@@ -195,6 +216,8 @@ struct Module {
   /// Sets references and calls each FB_init. `scan` runs only this, if the image asks for it.
   Pou start;
   std::deque<Dispatch> dispatches;
+  /// Empty under the rules of 0.7.
+  std::deque<LongTask> long_tasks;
   bool has_references = false;  ///< Some type is a REFERENCE TO or an interface.
   /// Code turns a pointer into an integer, which no change can make follow its variable.
   bool keeps_addresses = false;

@@ -9,6 +9,11 @@
 namespace vplc::st {
 namespace {
 
+bool is_written_alike(const syntax::Expression& one, const syntax::Expression& other) {
+  return one.form == other.form && upper(one.text) == upper(other.text) &&
+         std::ranges::equal(one.operands, other.operands, is_written_alike);
+}
+
 void inherit_jumps(Statement& outer, const Block& body) {
   outer.exits |= std::ranges::any_of(body, &Statement::exits);
   outer.returns |= std::ranges::any_of(body, &Statement::returns);
@@ -108,7 +113,7 @@ void Checker::check_assignment(const syntax::Statement& source, Statement& resul
   target = require_writable(source.binds ? std::move(target) : follow(std::move(target)), position);
   Expression value = expression_as(source.operands[1], *target.type, receiver_of(target));
   // A diagram may lead an in-out pin back to its own variable.
-  if (upper(written_path(source.operands[0])) != upper(written_path(source.operands[1])))
+  if (target.has_call || !is_written_alike(source.operands[0], source.operands[1]))
     refuse_copy_of_axes(*target.type, position);
   note_overwritten(*target.type);
   if (target.type->is_integer() && is_address(value) && outlasts_call(target))

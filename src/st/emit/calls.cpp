@@ -40,13 +40,23 @@ std::string Emitter::call(const Expression& source) {
       list[upper(variable.name)] = by_value ? read(room) : "&" + room.lvalue;
     }
   }
+  if (slicing_) {
+    // A call that resumes has its strings already, and what they were made from is gone.
+    for (const Variable& variable : callee.variables) {
+      const auto given = list.find(upper(variable.name));
+      if (given == list.end() || !variable.type->is(Kind::string) ||
+          variable.storage != Storage::local || variable.section != Section::input)
+        continue;
+      given->second = fmt::format("(SLICE->resumes ? view(m, 0, 1) : {})", given->second);
+    }
+  }
   const bool sets_up = instance && pou_->name == kStarterName && starting_.contains(pou_) &&
                        callee.name != kStarterName;
   if (sets_up) line("TELL(sets_up, {}, {});", instance->lvalue, instance->type->size);
   if (source.dispatch != nullptr && instance) {
     dispatch(source, *instance, list);
   } else {
-    if (instance) mark_parts(*instance, routines_.at(&callee).instance_writes);
+    if (instance) mark_parts(*instance, routine_of(callee).instance_writes);
     invoke(callee, (instance ? ", &" + instance->lvalue : "") + listed(callee, list),
            source.position);
   }
@@ -63,8 +73,14 @@ std::string Emitter::call(const Expression& source) {
 }
 
 void Emitter::invoke(const Pou& callee, const std::string& list, Position position) {
-  const Routine& routine = routines_.at(&callee);
-  routine_.cost += routine.cost;
+  const Routine& routine = routine_of(callee);
+  const bool pauses = slicing_ && can_pause(callee);
+  const Pause pause = pauses ? plan_pause() : Pause();
+  if (pauses) resume_at(pause);
+  if (!slicing_) {
+    routine_.cost += routine.cost;
+    routine_.work = std::min(routine_.work + routine.work, kUnbounded);
+  }
   routine_.can_fault |= routine.can_fault;
   routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
   const auto frame = guarded_.find(&callee);
@@ -74,7 +90,9 @@ void Emitter::invoke(const Pou& callee, const std::string& list, Position positi
          site(position,
               fmt::format("these calls need over the limit of {} bytes of stack", kMaxStackBytes)));
   }
-  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(callee, position), list);
+  const std::string call = fmt::format("{}{})", call_of(callee, position), list);
+  line("{}({});", routine.can_fault ? "TRY" : "", pauses ? pausing_call(pause, call) : call);
+  if (slicing_ && !pauses) count_whole_call(routine);
   if (frame != guarded_.end()) line("AT(u64, {}) -= {};", kStackCountAt, frame->second);
 }
 
@@ -138,13 +156,15 @@ std::string Emitter::enabled(const Expression& source) {
     initialise(*result, initial_bytes(type));
   }
   line("if ({}) {{", enable);
-  const std::string produced = value(source.operands[1]);
-  if (result) write(*result, produced);
+  in_scope([&] {
+    const std::string produced = value(source.operands[1]);
+    if (result) write(*result, produced);
+  });
   line("}}");
   // Only now, since an input may name the same variable.
   if (source.operands.size() > 2) {
     line("{}{{", source.value.integer != 0 ? "else " : "");
-    pass_on();
+    in_scope(pass_on);
     line("}}");
   }
   return result ? read(*result) : "";

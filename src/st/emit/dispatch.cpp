@@ -28,11 +28,16 @@ std::string Emitter::route(const Dispatch& choice) {
   line("switch (*(u32 *)s) {{");
   std::uint64_t highest_cost = 0;
   std::uint64_t most_steps = 0;
+  std::uint64_t most_work = 0;
   for (const auto& [type, target] : choice.targets) {
     const Place actual{fmt::format("(*({} *)s)", types_.stored(*type)), type, Marking::at_run_time};
     line("case {}U: {{\nCHECK_PLACE(site, {});", type->class_mark, actual.lvalue);
-    mark_parts(actual, routines_.at(target).instance_writes);
-    invoke(*target, ", &" + actual.lvalue + listed(*target, arguments), pou_->position);
+    in_scope([&] {
+      mark_parts(actual, routine_of(*target).instance_writes);
+      invoke(*target, ", &" + actual.lvalue + listed(*target, arguments), pou_->position);
+    });
+    if (slicing_) add_line(spend());
+    most_work = std::max(most_work, std::exchange(routine_.work, 0));
     highest_cost = std::max(highest_cost, std::exchange(routine_.cost, 0));
     most_steps = std::max(most_steps, std::exchange(routine_.most_steps, 0));
     line("break; }}");
@@ -40,6 +45,7 @@ std::string Emitter::route(const Dispatch& choice) {
   line("default: FAULT(FAULT_REFERENCE, site);\n}}");
   routine_.cost = highest_cost;
   routine_.most_steps = most_steps;
+  routine_.work = most_work;
   routine_.can_fault = true;
   return parameters;
 }

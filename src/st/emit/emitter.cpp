@@ -20,12 +20,13 @@ EmittedProgram Emitter::emit() {
   find_starting();
   for (std::span<const Pou* const> rest = module_.call_order; !rest.empty();) {
     const auto group = take_group(rest);
+    if (group[0] == &module_.scan) emit_long_tasks();
     group[0]->cycle != 0 ? emit_cycle(group) : emit_pou(*group[0]);
   }
   // The spare room lets a pointer to a long string type read a short string at the very end.
   const std::uint32_t end = routine_.frame_end + (follows_pointers_ ? kSmallBytes : 0);
   const std::uint32_t size = align_up(end, kLineBytes);
-  if (size > kMaxImageBytes) {
+  if (size + task_bytes_ > kMaxImageBytes) {
     fail(module_.scan.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
   emit_entry();
@@ -47,12 +48,15 @@ EmittedProgram Emitter::emit() {
   if (uses_codesys_pc_) header += embedded::codesys_pc_h;
   if (reads_words_) header += embedded::words_h;
   if (!wire_lists_.empty()) header += embedded::wires_h;
+  if (!sliced_.empty()) {
+    header += slices_header();
+    drop_unused_functions();
+  }
+  for (auto& [task, offset] : records_) offset += size;
   CProgram code{header + declarations_, divide_into_units(functions_), has_diagrams_};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code),   size,
-          std::move(sites_), std::move(causes_),
-          reads_calendar_,   std::move(stack_frames_),
-          std::move(lent_)};
+  return {std::move(code), size + task_bytes_,       std::move(sites_), std::move(causes_),
+          reads_calendar_, std::move(stack_frames_), std::move(lent_),  std::move(records_)};
 }
 
 void Emitter::find_starting() {
@@ -71,12 +75,14 @@ void Emitter::emit_entry() {
       line("MARK(m + {}, {});", region.offset, region.size);
     }
   }
+  if (!sliced_.empty()) line("begin_turns(m, k);");
   if (guarded_.empty()) {
     line("TRY({}));", call_of(routine_.function));
   } else {
     line("u64 outcome = {});\nAT(u64, {}) = 0;\nTRY(outcome);", call_of(routine_.function),
          kStackCountAt);
   }
+  if (!sliced_.empty()) line("end_turns(m);");
   if (module_.counts_scans) line("++SCAN_COUNT;");
   add_function(false, "", code_ + "return 0;\n");
 }
@@ -109,7 +115,7 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
   outlining_ = size_of(pou.body) > kLargestBody;
   wire_plan_ = outlining_ ? plan_wires(pou, kLargestBody / 2) : WirePlan();
   for (const auto& [callee, position] : pou.callees()) {
-    routine_.frame_end = std::max(routine_.frame_end, routines_.at(callee).frame_end);
+    routine_.frame_end = std::max(routine_.frame_end, routine_of(*callee).frame_end);
   }
   frame_top_ = routine_.frame_end;
   names_used_ = 0;
@@ -126,16 +132,22 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
     part_arguments_ += ", d";
   }
   std::string closing;
+  Pauses outer = begin_pauses();
   const std::string body = capture([&] {
     for (const Variable& variable : pou.variables)
       parameters += declare_variable(variable, closing);
+    // A router passes on strings that only its first call is given.
+    if (slicing_ && pou.routes == nullptr) {
+      add_line(spend());
+      add_line(plan_pause_here());
+    }
     block(pou.body);
     if (pou.routes != nullptr) parameters = route(*pou.routes);
   });
   check_cost(routine_.cost, pou.position);
   stack_frames_[&pou] = frame_of(pou, temporary_bytes_ + largest_part_);
-  return {parameters,
-          flag_loans(true) + body + "done:;\n" + closing + flag_loans(false) + "return 0;\n"};
+  return {parameters, end_pauses(std::move(outer)) + flag_loans(true) + body + "done:;\n" +
+                          closing + flag_loans(false) + "return 0;\n"};
 }
 
 /// Returns the C parameter that the variable needs, if any.
@@ -196,6 +208,7 @@ std::string Emitter::temporary(std::string_view c_type, std::string_view value) 
   std::string name = fresh('t');
   temporary_bytes_ += stack_bytes_of(c_type);
   line("{} {} = {};", c_type, name, value);
+  note_variable(c_type, name);
   return name;
 }
 
@@ -203,13 +216,18 @@ Emitter::Place Emitter::register_place(const Type& type) {
   return {.lvalue = temporary(types_.stored(type), "0"), .type = &type, .in_register = true};
 }
 
-Emitter::Place Emitter::scratch(const Type& type) {
-  const std::uint32_t offset = align_up(frame_top_, type.alignment);
-  frame_top_ = offset + type.size;
+std::uint32_t Emitter::reserve(std::uint32_t size, std::uint32_t alignment) {
+  const std::uint32_t offset = align_up(frame_top_, alignment);
+  frame_top_ = offset + size;
   if (frame_top_ > kMaxImageBytes) {
     fail(pou_->position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
   routine_.frame_end = std::max(routine_.frame_end, frame_top_);
+  return offset;
+}
+
+Emitter::Place Emitter::scratch(const Type& type) {
+  const std::uint32_t offset = reserve(type.size, type.alignment);
   const std::string level = pou_->cycle != 0 ? fmt::format(" + d * FRAME{}", pou_->cycle) : "";
   return {fmt::format("AT({}, {}{})", types_.stored(type), offset, level), &type};
 }

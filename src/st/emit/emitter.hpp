@@ -28,6 +28,8 @@ struct EmittedProgram {
   StackFrames stack_frames;
   /// See Module::lent.
   std::map<const Variable*, std::uint32_t> lent;
+  /// Each task that runs in slices, with the offset of its TaskRecord.
+  std::vector<std::pair<const LongTask*, std::uint32_t>> task_records;
 };
 
 class Emitter {
@@ -57,6 +59,9 @@ class Emitter {
 
   /// A round of a loop costs one step, and one more for each so many operations in it.
   static constexpr std::uint64_t kOperationsPerStep = 256;
+
+  /// What a slice counts for going round a loop.
+  static constexpr std::uint64_t kWorkPerRound = 4;
 
   static constexpr std::string_view kUnbound = "this reference is NULL, or what it led to is gone";
 
@@ -95,6 +100,45 @@ class Emitter {
     bool can_fault = false;
     std::uint64_t most_steps = 0;  ///< That one call can be charged, or `kUnbounded`.
     std::uint64_t cost = 0;        ///< Operations in one call, apart from those in loops.
+    /// What a slice counts beyond `cost`, at most: loops, and the operations that take longer.
+    std::uint64_t work = 0;
+  };
+
+  /// What a C function must keep when it pauses. With no `kind`, it is a statement to repeat.
+  struct Live {
+    std::string_view kind;
+    std::string text;
+    std::uint32_t size = 0;
+  };
+
+  /// Of one C function.
+  struct Pauses {
+    std::uint32_t place_at = 0;  ///< Where it notes at which of them it is.
+    std::uint32_t count = 0;
+    std::vector<Live> live;
+    /// Statements for wherever it resumes.
+    std::string marks;
+    /// The most that the present round of a loop can spend, or `kUnbounded` if it can pause.
+    std::uint64_t spent = 0;
+  };
+
+  /// The C of one round of a loop.
+  struct Round {
+    std::string code;
+    std::uint64_t steps = 0;
+    /// As `Pauses::spent`.
+    std::uint64_t spent = 0;
+  };
+
+  /// The C for leaving at one place, and for coming back to it.
+  struct Pause {
+    std::string keeping;
+    std::string taking;
+  };
+
+  struct Sliced {
+    Routine routine;
+    bool has_turn = false;
   };
 
   /// The C of a FOR's count, which is kept in a wider type than the counter's.
@@ -103,6 +147,7 @@ class Emitter {
     std::string goes_on;
     std::string step;
     std::string rounds;  ///< If it goes on at all.
+    std::string last;
   };
 
   // emitter.cpp
@@ -129,9 +174,18 @@ class Emitter {
     write();
     return std::exchange(code_, std::move(outer));
   }
+  /// For what `write` emits between braces.
+  template <typename Write>
+  void in_scope(const Write& write) {
+    const std::size_t outer = pauses_.live.size();
+    write();
+    pauses_.live.resize(outer);
+  }
   std::string fresh(char prefix) { return fmt::format("{}{}", prefix, names_used_++); }
   std::string temporary(std::string_view c_type, std::string_view value);
   Place register_place(const Type& type);
+  /// Returns an offset in the scratch space.
+  std::uint32_t reserve(std::uint32_t size, std::uint32_t alignment);
   Place scratch(const Type& type);
   std::uint32_t site(Position position, std::string_view cause = "");
 
@@ -145,6 +199,34 @@ class Emitter {
   [[nodiscard]] std::string flag_loans(bool live) const;
   void emit_cycle(std::span<const Pou* const> members);
   std::string call_of(const Pou& callee, Position position);
+
+  // slices.cpp
+  static std::uint64_t extra_work(const Expression& intrinsic);
+  [[nodiscard]] bool can_pause(const Pou& pou) const;
+  /// In the form that the present code calls.
+  [[nodiscard]] const Routine& routine_of(const Pou& callee) const;
+  void emit_long_tasks();
+  void emit_pausing(const Pou& pou);
+  /// These go around a C function. The second takes what the first gave, and returns its opening.
+  Pauses begin_pauses();
+  std::string end_pauses(Pauses outer);
+  void note_variable(std::string_view c_type, const std::string& name);
+  Pause plan_pause();
+  /// Returns a statement that pauses if the slice is spent. The next slice goes on from here, so a
+  /// loop that has it keeps only one way in, which the C compiler needs to optimise it.
+  std::string plan_pause_here();
+  void resume_at(const Pause& pause);
+  static std::string pausing_call(const Pause& pause, std::string_view call);
+  /// Returns a statement that pays for the operations emitted since the last.
+  std::string spend(std::uint64_t more = 0);
+  void spend_steps(std::uint64_t each);
+  void count_whole_call(const Routine& routine);
+  /// Opens a FOR that has a steady step and at most so many rounds. Returns what closes it.
+  std::string_view open_counted_loop(const Statement& loop, const ForHeading& heading,
+                                     std::uint64_t rounds, std::uint64_t spent);
+  void take_turn(const Statement& program);
+  [[nodiscard]] std::string slices_header() const;
+  void drop_unused_functions();
 
   // dispatch.cpp
   void dispatch(const Expression& source, const Place& instance, const CArguments& arguments);
@@ -208,10 +290,9 @@ class Emitter {
   void conditional_loop(const Statement& source);
   void for_loop(const Statement& source);
   /// Returns the code of one round, and the steps that it is charged.
-  std::pair<std::string, std::uint64_t> loop_round(const Statement& source,
-                                                   const std::string& label,
-                                                   std::uint64_t most_rounds,
-                                                   const std::function<void()>& opening = {});
+  Round loop_round(const Statement& source, const std::string& label, std::uint64_t most_rounds,
+                   const std::function<void()>& opening = {});
+  void open_loop(std::string_view goes_on, std::string step);
   ForHeading for_heading(const Statement& source);
   void rereading_loop(const Statement& source);
   void check_counter(const Statement& loop, const std::string& count);
@@ -250,6 +331,16 @@ class Emitter {
   std::map<std::string, std::size_t> wire_lists_;
   /// Those that can run while the program is set up.
   std::set<const Pou*> starting_;
+  /// The code being written can pause.
+  bool slicing_ = false;
+  /// A call or a loop that takes no more work than this has no pause in it.
+  std::uint64_t grain_ = kOperationsPerStep;
+  std::map<const Pou*, Routine> pausing_;
+  std::deque<Pou> task_bodies_;
+  std::map<const LongTask*, Sliced> sliced_;
+  /// Their part of the image follows the scratch space, and these offsets count from there.
+  std::vector<std::pair<const LongTask*, std::uint32_t>> records_;
+  std::uint32_t task_bytes_ = 0;
 
   // Of the POU being written.
   const Pou* pou_ = nullptr;
@@ -260,6 +351,7 @@ class Emitter {
   std::string part_parameters_;
   std::string part_arguments_;
   WirePlan wire_plan_;
+  Pauses pauses_;
   std::map<const Variable*, Place> locals_;
   std::map<const Variable*, std::string> counters_;
   std::vector<std::string> loop_labels_;

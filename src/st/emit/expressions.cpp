@@ -117,13 +117,16 @@ std::string Emitter::intrinsic(const Expression& source) {
   const std::string c_type = types_.value(*source.type);
   std::string arguments;
   for (auto operand = source.operands.begin(); operand != source.operands.end(); ++operand) {
-    std::string text = source.name == "SWAP_BYTES" ? value(*operand) : unsettled_value(*operand);
     const bool may_change = !operand->is_constant() && !operand->type->is(Kind::open_array) &&
                             std::any_of(operand + 1, source.operands.end(),
                                         [](const Expression& later) { return later.has_call; });
+    // A pause would put its bits into the image.
+    const bool shows_bits = source.name == "SWAP_BYTES" || (slicing_ && may_change);
+    std::string text = shows_bits ? value(*operand) : unsettled_value(*operand);
     arguments += ", " + (may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
+  routine_.work += extra_work(source);
   if (source.name == "FIRST_WORD" || source.name == "DURATION_WORDS" ||
       source.name == "JOINED_DIGITS")
     reads_words_ = true;
@@ -145,7 +148,10 @@ std::string Emitter::intrinsic(const Expression& source) {
                                 ? fmt::to_string(site(source.position))
                                 : fmt::format("view(&{}, {}, {})", scratch(*source.type).lvalue,
                                               source.type->count(), source.type->character_size());
-  return temporary(c_type, fmt::format("{}({}, {}{})", source.name, c_type, first, arguments));
+  std::string result =
+      temporary(c_type, fmt::format("{}({}, {}{})", source.name, c_type, first, arguments));
+  if (slicing_ && source.name.starts_with("LOGIX__")) spend_steps(kOperationsPerStep);
+  return result;
 }
 
 std::string Emitter::select(const Expression& source) {
@@ -156,11 +162,14 @@ std::string Emitter::select(const Expression& source) {
   std::vector<std::pair<std::string, std::string>> choices;  // Statements, and then a value.
   for (std::size_t at = 1; at < source.operands.size(); ++at) {
     std::string choice;
-    std::string statements = capture([&] { choice = value(source.operands[at]); });
+    std::string statements =
+        capture([&] { in_scope([&] { choice = value(source.operands[at]); }); });
     choices.emplace_back(std::move(statements), (by_address ? "&" : "") + choice);
   }
   std::string result;
-  if (is_binary && choices[0].first.empty() && choices[1].first.empty()) {
+  // A call that resumes works its addresses out again, and the selector may be gone by then.
+  const bool is_kept = slicing_ && by_address;
+  if (is_binary && !is_kept && choices[0].first.empty() && choices[1].first.empty()) {
     result = fmt::format("({} ? {} : {})", selector, choices[1].second, choices[0].second);
     if (type.is_scalar()) result = fmt::format("(({}){})", types_.value(type), result);
   } else {
@@ -173,6 +182,7 @@ std::string Emitter::select(const Expression& source) {
     }
     if (!is_binary) line("default: FAULT(FAULT_INDEX, {});", site(source.position));
     line("}}");
+    note_variable(by_address ? "*" : types_.value(type), result);
   }
   return by_address ? fmt::format("(*{})", result) : result;
 }

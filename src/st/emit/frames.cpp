@@ -74,8 +74,11 @@ void Emitter::emit_cycle(std::span<const Pou* const> members) {
   base = align_up(base, sizeof(std::uint64_t));
   for (const Pou* pou : members) {
     const std::size_t number = routines_.size();
-    routines_[pou] = {
-        .function = number, .frame_end = base, .can_fault = true, .most_steps = kUnbounded};
+    routines_[pou] = {.function = number,
+                      .frame_end = base,
+                      .can_fault = true,
+                      .most_steps = kUnbounded,
+                      .work = kUnbounded};
   }
   std::uint32_t frame = 0;
   for (const Pou* pou : members) {
@@ -100,7 +103,7 @@ void Emitter::emit_cycle(std::span<const Pou* const> members) {
 }
 
 std::string Emitter::call_of(const Pou& callee, Position position) {
-  const std::size_t function = routines_.at(&callee).function;
+  const std::size_t function = routine_of(callee).function;
   if (callee.cycle == 0) return call_of(function);
   if (callee.cycle != pou_->cycle) return fmt::format("round{}(c, m, k, 0", function);
   if (pou_->routes != nullptr) return fmt::format("round{}(c, m, k, d", function);

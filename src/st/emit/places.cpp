@@ -226,7 +226,11 @@ void Emitter::mark_parts(const Place& place, const WriteSet& parts) {
   }
   if (place.marking == Marking::at_run_time) {
     for (const Region& part : parts.regions()) {
-      line("MARK((u8 *)&{} + {}, {});", place.lvalue, part.offset, part.size);
+      std::string mark =
+          fmt::format("MARK((u8 *)&{} + {}, {});", place.lvalue, part.offset, part.size);
+      add_line(mark);
+      // The write may come in a later slice.
+      if (slicing_) pauses_.live.push_back({.text = std::move(mark)});
     }
     return;
   }

@@ -6,11 +6,7 @@
 #include "st/prescan.hpp"
 
 namespace vplc::st {
-namespace {
 
-using BitRange = std::pair<std::uint64_t, std::uint64_t>;
-
-/// Nothing unless the place is the same in every scan and for every instance.
 std::optional<BitRange> bits_of(const Expression& place, const ImagePlan& plan) {
   const Variable* const variable = place.variable;
   const auto from = [&](std::uint64_t first) {
@@ -34,8 +30,6 @@ std::optional<BitRange> bits_of(const Expression& place, const ImagePlan& plan) 
   const Integer index = place.operands[1].value.integer - place.operands[0].type->low;
   return from(whole->first + 8 * index * place.type->size);
 }
-
-}  // namespace
 
 BitsInReach::BitsInReach(const Module& module, const ImagePlan& plan, const Expression& call)
     : plan_(plan) {

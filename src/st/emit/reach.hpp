@@ -5,6 +5,11 @@
 
 namespace vplc::st {
 
+using BitRange = std::pair<std::uint64_t, std::uint64_t>;
+
+/// Nothing unless the place is the same in every scan and for every instance.
+std::optional<BitRange> bits_of(const Expression& place, const ImagePlan& plan);
+
 /// May have more than the code uses, but never less, unless a pointer leaves its variable.
 class BitsInReach {
  public:
@@ -20,7 +25,7 @@ class BitsInReach {
 
   const ImagePlan& plan_;
   std::set<const Pou*> visited_;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> ranges_;
+  std::set<BitRange> ranges_;
   bool follows_pointers_ = false;
 };
 

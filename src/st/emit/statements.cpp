@@ -41,6 +41,17 @@ bool has_private_counter(const Statement& loop) {
           counter.variable->storage == Storage::local);
 }
 
+/// A slice pays for a short branch whether it is taken or not, so that the C needs no jump.
+bool is_paid_ahead(const Statement& choice, const Branch& branch) {
+  constexpr std::uint32_t kShort = 10;
+  const auto is_plain = [](const Statement& each) {
+    return each.kind == StatementKind::assignment && each.operands[0].type->is_scalar() &&
+           std::ranges::none_of(each.operands, &Expression::has_call);
+  };
+  return choice.branches.size() <= 2 && size_of(branch.body) <= kShort &&
+         std::ranges::all_of(branch.body, is_plain);
+}
+
 /// A statement that keeps `last` within the counter's `type`.
 std::string end_within(const Type& type, std::string_view wide, std::string_view step,
                        std::string_view last) {
@@ -67,6 +78,9 @@ void Emitter::block(const Block& body) {
 
 void Emitter::outline(const std::function<void()>& write, bool returns,
                       const std::string& selector) {
+  const std::uint32_t frame_top = frame_top_;
+  const Pause pause = slicing_ ? plan_pause() : Pause();
+  Pauses outer_pauses = begin_pauses();
   auto outer_counters = std::exchange(counters_, {});
   auto outer_callees = std::exchange(callees_, {});
   outlining_ = false;
@@ -74,26 +88,40 @@ void Emitter::outline(const std::function<void()>& write, bool returns,
   const std::string body = capture(write);
   largest_part_ = std::max(largest_part_, std::exchange(temporary_bytes_, outer_bytes));
   outlining_ = true;
-  const std::size_t part =
-      add_function(true, part_parameters_ + (selector.empty() ? "" : ", u64 " + selector),
-                   body + "return 0;\ndone: return RETURNED;\n");
+  const std::size_t part = add_function(
+      true, part_parameters_ + (selector.empty() ? "" : ", u64 " + selector),
+      end_pauses(std::move(outer_pauses)) + body + "return 0;\ndone: return RETURNED;\n");
   counters_ = std::move(outer_counters);
   callees_ = std::move(outer_callees);
-  line("{}({}{}{}));", returns ? "TRY_PART" : "TRY", call_of(part), part_arguments_,
-       selector.empty() ? "" : ", " + selector);
+  const std::string call = fmt::format("{}{}{})", call_of(part), part_arguments_,
+                                       selector.empty() ? "" : ", " + selector);
+  if (slicing_) resume_at(pause);
+  line("{}({});", returns ? "TRY_PART" : "TRY", slicing_ ? pausing_call(pause, call) : call);
+  frame_top_ = frame_top;
 }
 
 void Emitter::statements(std::span<const Statement> list) {
+  const std::size_t outer_live = pauses_.live.size();
   for (const Statement& item : list) {
     if (const auto part = wire_plan_.by_part.find(&item); part != wire_plan_.by_part.end()) {
       for (const Variable* wire : part->second) locals_[wire] = register_place(*wire->type);
     }
     const std::uint32_t frame_top = frame_top_;
     line("{{");
-    statement(item);
+    if (slicing_) {
+      // It pays first, since it may jump.
+      const std::uint64_t outer = std::exchange(routine_.cost, 0) + std::exchange(routine_.work, 0);
+      const std::string code = capture([&] { in_scope([&] { statement(item); }); });
+      add_line(spend());
+      code_ += code;
+      routine_.work = outer;
+    } else {
+      sliced_.contains(item.task) ? take_turn(item) : statement(item);
+    }
     line("}}");
     frame_top_ = frame_top;
   }
+  pauses_.live.resize(outer_live);
 }
 
 void Emitter::statement(const Statement& source) {
@@ -129,9 +157,15 @@ void Emitter::statement(const Statement& source) {
 void Emitter::if_then(const Statement& source) {
   const std::string end = fresh('l');
   for (const Branch& branch : source.branches) {
-    if (branch.condition) line("if ({})", value(*branch.condition));
+    // In a later slice, the place holds the input as the run began.
+    const std::string_view is_stale = slicing_ && source.shows_input ? "SLICE->is_later || " : "";
+    if (branch.condition) line("if ({}{})", is_stale, value(*branch.condition));
     line("{{");
-    block(branch.body);
+    if (slicing_ && is_paid_ahead(source, branch)) {
+      for (const Statement& each : branch.body) in_scope([&] { statement(each); });
+    } else {
+      block(branch.body);
+    }
     line("goto {}; }}", end);
   }
   line("{}:;", end);
@@ -182,12 +216,14 @@ void Emitter::case_arms(std::span<const Branch> arms, const Type& type) {
   }
 }
 
-std::pair<std::string, std::uint64_t> Emitter::loop_round(const Statement& source,
-                                                          const std::string& label,
-                                                          std::uint64_t most_rounds,
-                                                          const std::function<void()>& opening) {
+Emitter::Round Emitter::loop_round(const Statement& source, const std::string& label,
+                                   std::uint64_t most_rounds,
+                                   const std::function<void()>& opening) {
   const std::uint64_t outer_cost = std::exchange(routine_.cost, 0);
   const std::uint64_t outer_steps = std::exchange(routine_.most_steps, 0);
+  const std::uint64_t outer_work = std::exchange(routine_.work, 0);
+  const std::uint64_t outer_spent = std::exchange(pauses_.spent, 0);
+  const std::size_t outer_live = pauses_.live.size();
   std::string code = capture([&] {
     if (source.kind == StatementKind::while_loop)
       line("if (!{}) break;", value(source.operands[0]));
@@ -199,18 +235,30 @@ std::pair<std::string, std::uint64_t> Emitter::loop_round(const Statement& sourc
     if (source.kind == StatementKind::repeat_loop)
       line("if ({}) break;", value(source.operands[0]));
   });
+  pauses_.live.resize(outer_live);
+  if (slicing_) code.insert(0, spend(kWorkPerRound) + '\n');
   const std::uint64_t cost = std::exchange(routine_.cost, outer_cost);
+  const Integer work = slicing_ ? 0 : Integer{most_rounds} * (kWorkPerRound + cost + routine_.work);
+  routine_.work = static_cast<std::uint64_t>(std::min<Integer>(outer_work + work, kUnbounded));
   check_cost(cost, source.position);
   const std::uint64_t steps = 1 + cost / kOperationsPerStep;
   routine_.most_steps = static_cast<std::uint64_t>(std::min<Integer>(
       outer_steps + Integer{most_rounds} * (steps + routine_.most_steps), kUnbounded));
-  return {std::move(code), steps};
+  return {std::move(code), steps, std::exchange(pauses_.spent, outer_spent)};
+}
+
+/// A pause comes after a round's stores, or the C compiler would keep no variable in a register.
+void Emitter::open_loop(std::string_view goes_on, std::string step) {
+  if (slicing_) step = fmt::format("({{ {}; {} }})", step, plan_pause_here());
+  line("for (;{0}{1};{0}{2}) {{", goes_on.empty() ? "" : " ", goes_on, step);
 }
 
 void Emitter::conditional_loop(const Statement& source) {
   const std::string label = fresh('l');
-  const auto [round, steps] = loop_round(source, label, kUnbounded);
-  line("for (;;) {{\nCHARGE({}, {});\n{}}}\n{}_exit:;", site(source.position), steps, round, label);
+  const auto [round, steps, spent] = loop_round(source, label, kUnbounded);
+  open_loop("", "");
+  if (!slicing_) line("CHARGE({}, {});", site(source.position), steps);
+  line("{}}}\n{}_exit:;", round, label);
 }
 
 Emitter::ForHeading Emitter::for_heading(const Statement& source) {
@@ -223,13 +271,13 @@ Emitter::ForHeading Emitter::for_heading(const Statement& source) {
   if (stride.is_constant() && end.is_constant() && type.holds(end.value.integer)) {
     const std::string step = value(stride);
     return {count, fmt::format("({} {} {})", count, stride.value.integer < 0 ? ">=" : "<=", last),
-            step, fmt::format("(({} - {}) / {} + 1)", last, count, step)};
+            step, fmt::format("(({} - {}) / {} + 1)", last, count, step), last};
   }
   last = temporary(wide, last);
   const std::string step = temporary(wide, value(stride));
   line("{}", end_within(type, wide, step, last));
   return {count, fmt::format("({0} < 0 ? {1} >= {2} : {1} <= {2})", step, count, last), step,
-          fmt::format("(({} - {}) / {} + 1)", last, count, step)};
+          fmt::format("(({} - {}) / {} + 1)", last, count, step), last};
 }
 
 /// The end is read once the counter has its value for the round, since it may depend on that.
@@ -244,7 +292,7 @@ void Emitter::rereading_loop(const Statement& source) {
   const bool is_private = has_private_counter(source);
   if (is_private) counters_[counter.variable] = current;
   const std::string label = fresh('l');
-  const auto [round, steps] = loop_round(
+  const auto [round, steps, spent] = loop_round(
       source, label,
       is_private && stride.is_constant() && !source.goes_round
           ? static_cast<std::uint64_t>(std::min<Integer>(most_rounds_of(source) + 1, kUnbounded))
@@ -255,13 +303,16 @@ void Emitter::rereading_loop(const Statement& source) {
         const std::string step = temporary(wide, value(stride));
         if (!source.goes_round) line("{}", end_within(type, wide, step, last));
         line("if ({0} < 0 ? {1} < {2} : {1} > {2}) break;", step, count, last);
-        if (source.is_charged) line("CHARGE({}, {}_steps);", site(source.position), label);
+        if (source.is_charged && !slicing_)
+          line("CHARGE({}, {}_steps);", site(source.position), label);
         check_counter(source, count);
       });
   counters_.erase(counter.variable);
-  line("const i64 {}_steps = {};\nfor (;;) {{\n{}", label, steps, round);
+  line("const i64 {}_steps = {};", label, steps);
+  open_loop("", "");
+  add_line(round);
   if (!is_private) line("{} = {};", count, read(variable));
-  line("{} += {};", count, value(stride));
+  in_scope([&] { line("{} += {};", count, value(stride)); });
   if (source.goes_round) line("{} = {};", count, current);
   line("}}\n{}_exit:;", label);
 }
@@ -292,26 +343,31 @@ void Emitter::for_loop(const Statement& source) {
     known_rounds_ =
         std::min<std::uint64_t>(std::max<std::uint64_t>(outer_rounds, 1) * rounds, kSweptBytes);
   }
-  const auto [round, steps] = loop_round(source, label, is_private ? rounds : kUnbounded);
+  const auto [round, steps, spent] = loop_round(source, label, is_private ? rounds : kUnbounded);
   counters_.erase(counter.variable);
   known_rounds_ = outer_rounds;
   if (outer_rounds == 0) {
-    for (const std::string& array : std::exchange(swept_arrays_, {}))
-      line("MARK((u8 *)&{0}, sizeof {0});", array);
+    for (const std::string& array : std::exchange(swept_arrays_, {})) {
+      const std::string mark = fmt::format("MARK((u8 *)&{0}, sizeof {0});", array);
+      add_line(mark);
+      if (slicing_) pauses_.marks += mark + '\n';
+    }
   }
   const bool runs_to_end = is_private && is_steady && !source.returns &&
                            !std::ranges::any_of(source.body, &Statement::exits);
-  if (runs_to_end && source.is_charged) {
+  const bool is_charged = source.is_charged && !slicing_;
+  if (runs_to_end && is_charged) {
     line("if {} CHARGE({}, {} * {});", heading.goes_on, site(source.position), heading.rounds,
          steps);
   }
-  line("for (; {}; {} += {}) {{", heading.goes_on, count, heading.step);
-  if (!runs_to_end && source.is_charged) line("CHARGE({}, {});", site(source.position), steps);
+  const std::string_view closing =
+      open_counted_loop(source, heading, rounds, is_private && is_steady ? spent : kUnbounded);
+  if (!runs_to_end && is_charged) line("CHARGE({}, {});", site(source.position), steps);
   check_counter(source, count);
   write(variable, current);
   code_ += round;
   if (!is_private) line("{} = {};", count, read(variable));
-  line("}}");
+  add_line(closing);
   write(variable, current);
   line("{}_exit:;", label);
 }

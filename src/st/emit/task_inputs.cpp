@@ -19,6 +19,8 @@ struct View {
   /// Of a latched input: the edges that wait, and the flag of its TaskQueue.
   const Variable* edges = nullptr;
   const Variable* drops = nullptr;
+  /// Of news for a LongTask: what its present run sees, while `shown` gathers more.
+  const Variable* taken = nullptr;
 };
 
 Expression of(const Variable* variable) {
@@ -62,7 +64,8 @@ class Planner {
     for (std::size_t at = 0; at < body.size() && !events.empty(); ++at) {
       const Expression* const call = slow_call(body[at]);
       if (call == nullptr) continue;
-      if (std::vector<View> own = declare(*call, events); !own.empty()) views[at] = std::move(own);
+      if (std::vector<View> own = declare(*call, events, body[at].task != nullptr); !own.empty())
+        views[at] = std::move(own);
     }
     if (views.empty()) return plan_;
     plan_ = plan_image(module_);
@@ -80,7 +83,8 @@ class Planner {
   }
 
  private:
-  std::vector<View> declare(const Expression& call, std::span<const InputEvents> events) {
+  std::vector<View> declare(const Expression& call, std::span<const InputEvents> events,
+                            bool is_long) {
     const Variable& instance = *call.operands[0].variable;
     const BitsInReach reach(module_, plan_, call);
     std::vector<View> views;
@@ -95,7 +99,8 @@ class Planner {
       };
       views.push_back({bit, &coupler, hidden("Level", "BOOL"), hidden("Shown", "BOOL"),
                        is_latched ? hidden("Edges", "USINT") : nullptr,
-                       is_latched ? hidden("Drops", "BOOL") : nullptr});
+                       is_latched ? hidden("Drops", "BOOL") : nullptr,
+                       !is_latched && is_long ? hidden("Taken", "BOOL") : nullptr});
     };
     for (const InputEvents& coupler : events) {
       for (const std::uint32_t bit : coupler.latched) add(coupler, bit, true);
@@ -145,15 +150,21 @@ class Planner {
   }
 
   void show(const View& view, Block& task) {
+    const Variable* const seen = view.taken != nullptr ? view.taken : view.shown;
     const auto put = [&](const Variable* value) {
       Block copies;
       for (const std::uint64_t place : places_of_input(module_, plan_, view.bit))
         copies.push_back(assign(image_bit(place), of(value)));
-      return when(binary(of(view.shown), "XOR", of(view.level)), std::move(copies));
+      return when(binary(of(seen), "XOR", of(view.level)), std::move(copies));
     };
-    task.insert(task.begin(), put(view.shown));
+    task.insert(task.begin(), put(seen))->shows_input = true;
     task.push_back(put(view.level));
-    if (view.edges == nullptr) return task.push_back(assign(*view.shown, number("BOOL", 0)));
+    const Statement forget = assign(*view.shown, number("BOOL", 0));
+    if (view.taken != nullptr) {
+      task.insert(task.begin(), {assign(*view.taken, of(view.shown)), forget});
+      return;
+    }
+    if (view.edges == nullptr) return task.push_back(forget);
     const Statement turn = assign(*view.shown, apply_unary("NOT", of(view.shown), nullptr));
     task.insert(task.begin(), when(binary(of(view.edges), ">", number("USINT", 0)),
                                    {step(view.edges, "-", 1), turn}));
@@ -172,13 +183,16 @@ ImagePlan plan_with_task_inputs(Module& module, std::span<const InputEvents> eve
 std::vector<SlowTask> list_slow_tasks(const Module& module, const ImagePlan& plan) {
   std::vector<SlowTask> tasks;
   for (const Statement& statement : module.scan.body) {
-    if (slow_call(statement) == nullptr) continue;
+    const bool is_continuous =
+        statement.task != nullptr && statement.task->trigger == LongTask::Trigger::continuous;
+    if (slow_call(statement) == nullptr && !is_continuous) continue;
     const Branch& task = statement.branches[0];
     const auto scans = static_cast<std::int64_t>(task.condition.value().operands[0].value.integer);
     // The statements that show it its inputs may stand around the call.
     for (const Statement& each : task.body) {
       if (!each.operands.empty() && each.operands[0].callee != nullptr)
-        tasks.push_back({scans, BitsInReach(module, plan, each.operands[0]).ranges()});
+        tasks.push_back(
+            {scans, BitsInReach(module, plan, each.operands[0]).ranges(), statement.task});
     }
   }
   return tasks;

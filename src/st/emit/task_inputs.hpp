@@ -14,6 +14,7 @@ struct SlowTask {
   std::int64_t scans = 0;
   /// The bits of the image that its program may use.
   std::set<std::pair<std::uint64_t, std::uint64_t>> ranges;
+  const LongTask* long_task = nullptr;
 };
 
 /// The module must still have its bodies.

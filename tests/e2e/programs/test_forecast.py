@@ -58,13 +58,23 @@ class ForecastTest(unittest.TestCase):
 
 
 class SlowTaskTest(unittest.TestCase):
-    def test_a_task_that_is_seldom_due_and_overruns_the_period_does_not_fit(self):
+    def check(self, settings):
         with tempfile.TemporaryDirectory() as name:
             folder = pathlib.Path(name)
-            (folder / "tasks.st").write_text(TASKS)
+            (folder / "tasks.st").write_text(TASKS.replace("INTERVAL := T#1h", settings))
             controller = CONTROLLER.format(0, "tasks").replace("10ms", "2ms")
             (folder / "plant.toml").write_text(HOST.format(0) + controller)
             command = [VPLC, "check", folder / "plant.toml", "--measure"]
-            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def test_a_task_that_is_seldom_due_and_overruns_the_period_does_not_fit(self):
+        result = self.check("INTERVAL := T#1h, SLICE := 2000000000")
         self.assertEqual(result.returncode, 1, result.stderr)
         self.assertIn("cannot keep its periods: a scan of c0", result.stdout)
+
+    def test_in_slices_it_fits_and_an_interval_that_is_too_short_is_named(self):
+        warning = "warning: task Hourly of c0 came due before its last run had ended"
+        result = self.check("INTERVAL := T#1h, SLICE := 10000")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertNotIn(warning, result.stdout)
+        self.assertIn(warning, self.check("INTERVAL := T#100ms, SLICE := 1000000").stdout)

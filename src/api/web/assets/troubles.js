@@ -308,6 +308,8 @@ const ALARMS = [
     [DRAIN_HOST, ['Then check its address, and restart it.']]],
   [/latched inputs/, 'missed pulses', 'They came while a program did not run, or faster than it scans. The alarm ends a minute after the last.',
     [['Check the counts that those inputs feed.']]],
+  [/came due before its last run/, 'a task that overruns', 'That task runs late, and the others do not. The alarm ends a minute after the last overrun.',
+    [['Give it less work, a longer INTERVAL or a larger SLICE, and deploy.']]],
   [/not formatted/, 'a data folder that is not formatted', 'Controllers that have no stored values do not start by themselves.',
     [['Stop the host. If its data folder should have data, mount that or put it back. Only if the host is new:', (each) => `format ${each.name}`], START_HOST]],
   [/plant\.id/, "another plant's stored values", 'They have been set aside whole. It catches up from the controllers that run.',

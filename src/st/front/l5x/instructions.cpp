@@ -3,6 +3,8 @@
 
 #include <sstream>
 
+#include "st/prescan.hpp"
+
 namespace vplc::st::logix {
 namespace {
 
@@ -121,6 +123,14 @@ void classify(Lowering& at) {
                    {at.convert(at.source(0), atomic("LREAL"))}));
 }
 
+void hold_task(Lowering& at) {
+  if (at.project().rules < Level::k0_8 || at.is_prescan()) return;
+  at.project().holds_tasks = true;
+  at.put(at.mnemonic() == "UID" ? "IF _0 THEN _1 := _1 + 1; END_IF;"
+                                : "IF _0 AND _1 > 0 THEN _1 := _1 - 1; END_IF;",
+         {at.power, at.name(kLogixHolds)});
+}
+
 }  // namespace
 
 std::vector<Instruction> basic_instructions() {
@@ -154,8 +164,8 @@ std::vector<Instruction> basic_instructions() {
           {"BTD", 5, if_true, distribute_bits},
           {"SWPB", 3, if_true, swap_bytes},
           {"AFI", 0, as_test, [](Lowering& at) { test(at, at.boolean(false)); }},
-          // No task interrupts another, so UID and UIE have nothing to do.
-          {"NOP UID UIE", 0, as_test, [](Lowering&) {}},
+          {"NOP", 0, as_test, [](Lowering&) {}},
+          {"UID UIE", 0, as_test, hold_task},
           // The caller gives its operands their values.
           {"SBR", kAnyNumber, as_test, [](Lowering&) {}},
           {"JSR", kAnyNumber, always, [](Lowering& at) { at.call_subroutine(); }},

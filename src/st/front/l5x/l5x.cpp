@@ -14,6 +14,7 @@
 #include "st/front/text/parser.hpp"
 #include "st/library/blocks.hpp"
 #include "st/library/motion.hpp"
+#include "st/prescan.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -56,6 +57,7 @@ class Reader {
     }
     if (project_.has_fault_routines) tree_.pous.push_back(fault_function(project_));
     Block messages = connect_messages(project_, needs_);
+    if (!project_.calculates_cams) refuse_cams();
     for (const auto& entry : options.dialect.wired_tags)
       project_.attempt([&] { wire(entry.first, entry.second); });
     std::ranges::move(messages, std::back_inserter(inputs_));
@@ -210,6 +212,7 @@ class Reader {
   void declare_own_variables() {
     const Position start = project_.controller.position;
     declare(kFirstScan, atomic("BOOL"), start);
+    if (project_.holds_tasks) declare(kLogixHolds, atomic("DINT"), start);
     if (project_.reads_flags) {
       for (const std::string_view flag : {kNegative, kZero}) declare(flag, atomic("BOOL"), start);
     }
@@ -269,6 +272,14 @@ class Reader {
                                                                : type.name)),
           position);
     return true;
+  }
+
+  void refuse_cams() {
+    for (const Position cam : project_.cams) {
+      project_.attempt([&] {
+        refuse(cam, "MAPC with a saved profile is not supported; calculate it with an MCCP");
+      });
+    }
   }
 
   void wire(const std::string& name, const std::string& value) {

@@ -212,6 +212,7 @@ void gear(Lowering& at) {
 }
 
 void calculate_cam(Lowering& at) {
+  at.project().calculates_cams = true;
   // As in MC_CAM_REF.
   constexpr unsigned kMostPoints = 128;
   const std::string_view length = at.texts()[2];
@@ -225,11 +226,7 @@ void calculate_cam(Lowering& at) {
 }
 
 void cam(Lowering& at) {
-  const auto calculates = [](pugi::xml_node node) {
-    return upper(node.value()).find("MCCP") != std::string::npos;
-  };
-  if (at.project().xml.root().find_node(calculates).empty())
-    refuse(at.here(), "MAPC with a saved profile is not supported; calculate it with an MCCP");
+  at.project().cams.push_back(at.here());
   choice(at, 12, {"BIDIRECTIONAL"});
   const std::int64_t schedule =
       choice(at, 8, {"IMMEDIATE", "PENDING", "FORWARDONLY", "REVERSEONLY", "BIDIRECTIONAL"});

@@ -37,7 +37,7 @@ class Planner {
     for (syntax::Statement& statement : inputs) first_.put(std::move(statement));
     add_instance(first_, kLogixInputs, declare_task(kLogixInputs, {}, 0, first_.here()));
     for (syntax::Statement& statement : outputs) first_.put(std::move(statement));
-    add_instance(first_, "__Outputs", {});
+    add_instance(first_, kLogixOutputs, {});
     tree_.configurations.push_back(std::move(configuration_));
   }
 
@@ -89,6 +89,10 @@ class Planner {
       task = declare_task(name, rate_of(node), priority, position);
     } else if (!is_inhibited && type != "CONTINUOUS") {
       refuse(position, "{} tasks are not supported; make it periodic", type);
+    } else if (!is_inhibited && project_.rules >= Level::k0_8) {
+      Coder coder(project_.diagnostics, position);
+      task = {project_.diagnostics.keep(name), position};
+      configuration_.tasks.push_back({*task, {coder.input("CONTINUOUS", coder.boolean(true))}});
     }
     for (const pugi::xml_node scheduled : node.child("ScheduledPrograms")) {
       const auto program = project_.programs.find(upper(attribute(scheduled, "Name")));

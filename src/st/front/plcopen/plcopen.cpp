@@ -69,9 +69,12 @@ std::string_view kind_of_task(Node task) {
   return addition(task, "TaskSettings").attribute("KindOfTask").as_string("Cyclic");
 }
 
-bool awaits_event(Node task) {
-  return !get(task, "single").empty() ||
-         (kind_of_task(task) != "Cyclic" && kind_of_task(task) != "Freewheeling");
+/// A constant stands for an event that is no variable, and is refused.
+std::string event_of(Node task) {
+  if (kind_of_task(task) != "Cyclic" && kind_of_task(task) != "Freewheeling")
+    return ", SINGLE := TRUE";
+  const std::string_view single = get(task, "single");
+  return single.empty() ? "" : fmt::format(", SINGLE := {}", single);
 }
 
 /// TwinCAT writes PT0S, whatever the interval is.
@@ -335,8 +338,7 @@ class Reader {
             (is_visualisation(get(first, "name")) && first.next_sibling("pouInstance").empty()))
           continue;
         add(task, "TASK {}(INTERVAL := {}, PRIORITY := {}{});", get(task, "name"),
-            interval_of(task), task.attribute("priority").as_string("0"),
-            awaits_event(task) ? ", SINGLE := TRUE" : "");
+            interval_of(task), task.attribute("priority").as_string("0"), event_of(task));
         if (has_interval_in_settings(task)) {
           diagnostics_.note_new_change(
               xml_.position(task), "this task now runs at its own interval, and not in every scan");

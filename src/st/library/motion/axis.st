@@ -67,10 +67,16 @@ FUNCTION_BLOCK AXIS_REF
   // Before the tasks.
 
   METHOD Sense
-    VAR_INPUT Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; FirstRuns : DINT; END_VAR
+    VAR_INPUT
+      Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; FirstRuns : DINT; IsMidFirstRun : BOOL;
+    END_VAR
     VAR Seconds : LREAL; Moved : DINT; END_VAR
     IsAdvanced := FALSE;
-    Waits := SEL(Waits < 0, MAX(Waits - 1, 0), FirstRuns);
+    IF Waits < 0 THEN
+      Waits := FirstRuns;
+    ELSIF Waits > SEL(IsMidFirstRun, 0, 1) THEN
+      Waits := Waits - 1;
+    END_IF;
     IF Wired <> Wiring OR WiredAt <> Addresses THEN
       Lose(MC_ERROR#mcErrorSettings);
       Wiring := Wired;
