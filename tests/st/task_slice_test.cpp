@@ -74,6 +74,24 @@ TEST(TaskSlices, TasksShareAScansWorkByPriorityAndNoneStarves) {
   EXPECT_NEAR(std::stod(machine.get("Slow.i")) / std::stod(machine.get("Last.i")), 8, 0.01);
 }
 
+TEST(TaskSlices, OnceItsWorkIsKnownARunIsSpreadOverItsInterval) {
+  const std::string units = program_of("i, Sum : DINT; n : DINT := 80000;",
+                                       "FOR i := 1 TO n DO Sum := Sum + i; END_FOR;");
+  Machine machine(two_tasks(units, "INTERVAL := T#1600us"),
+                  {.period = std::chrono::microseconds(100)});
+  const auto slices_for = [&](std::string_view rounds) {
+    machine.set("Slow.n", rounds);
+    const int slices = finish_run(machine);
+    machine.scan(16 - slices);
+    return slices;
+  };
+  EXPECT_EQ(slices_for("80000"), 4);
+  EXPECT_EQ(slices_for("80000"), 14);
+  EXPECT_EQ(slices_for("10"), 1);
+  EXPECT_EQ(slices_for("110000"), 16);
+  EXPECT_EQ(slices_for("110000"), 14);
+}
+
 TEST(TaskSlices, TheRulesOfTheLastReleaseHaveNone) {
   const CompileOptions old{.dialect = {.rules = Level::k0_7}};
   const std::string units =

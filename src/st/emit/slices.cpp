@@ -201,6 +201,10 @@ void Emitter::take_turn(const Statement& program) {
   const Routine& routine = sliced.routine;
   const std::uint32_t frame_bytes = routine.frame_end - plan_.scratch;
   const std::uint32_t own = task_bytes_ + kLineBytes;
+  const bool is_periodic = task.trigger == LongTask::Trigger::interval;
+  // The last eighth of its interval is for a run that needs more than any before it.
+  const std::uint64_t spread =
+      is_periodic ? std::min<std::uint64_t>(task.every - (task.every + 7) / 8, UINT32_MAX) : 0;
   records_.emplace_back(&task, task_bytes_);
   frame_top_ = std::max(frame_top_, routine.frame_end);
   callees_.insert(routine.function);
@@ -208,9 +212,9 @@ void Emitter::take_turn(const Statement& program) {
   line("static const io_span spans[] = {{\n{}}};", listed);
   line("const task_plan plan = {{IMAGE_BYTES + {}, IMAGE_BYTES + {}, IMAGE_BYTES + {},",
        task_bytes_, own, own + io_bytes);
-  line("IMAGE_BYTES + {}, {}, {}, {}, spans, {}, {}, {:d}, {}, {}, code{}}};", own + 2 * io_bytes,
-       frame_bytes, reserve(io_bytes, 1), spans.size(), static_cast<int>(task.trigger), task.slice,
-       task.shares_slice, task.most_slices,
+  line("IMAGE_BYTES + {}, {}, {}, {}, spans, {}, {}, {:d}, {}, {}, {}, code{}}};",
+       own + 2 * io_bytes, frame_bytes, reserve(io_bytes, 1), spans.size(),
+       static_cast<int>(task.trigger), task.slice, task.shares_slice, spread, task.most_slices,
        site(task.position,
             fmt::format("a run of task {} has not ended after {} periods; look for an endless "
                         "loop, or give the task a larger SLICE",

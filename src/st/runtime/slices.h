@@ -8,6 +8,8 @@ typedef struct {
   u32 slices_of_last_run;
   u8 is_owed;
   u8 overran;
+  i64 done;       // By its present run.
+  i64 most_done;  // By any run that has ended.
 } task_record;
 
 // What the tasks that share their work have done in this scan, and the MID_RUN and MID_FIRST_RUN
@@ -65,6 +67,7 @@ typedef struct {
   enum { BY_INTERVAL, BY_EVENT, CONTINUOUS } trigger;
   long long work;
   int shares_work;
+  u32 spread;  // The slices over which a long run is spread, or 0.
   u32 most_slices;
   u32 site;
   u64 (*code)(ENVIRONMENT);
@@ -129,6 +132,17 @@ INLINE void end_turns(u8* m) {
   SHARED_WORK = GOES_ON = 0;
 }
 
+// A takeover repeats a scan, and so has less time to spare the longer that is. So a task whose runs
+// have needed several slices takes only as much as ends its longest in time.
+static i64 work_for(const u8* m, const task_plan* plan, const task_record* run) {
+  if (!plan->shares_work) return plan->work;
+  i64 work = plan->work - SHARED_WORK;
+  const i64 rest = run->most_done - run->done;
+  if (run->most_done > plan->work && rest > 0 && run->slices < plan->spread)
+    work = MIN(i64, work, rest / (plan->spread - run->slices) + 1);
+  return MAX(i64, work, plan->work / 8);
+}
+
 static APART u64 take_turn(ENVIRONMENT, const task_plan* plan, int is_due) {
   task_record* const run = (task_record*)(m + plan->record);
   if (SLICES_MARK) k[plan->record / LINE] = 1;
@@ -143,6 +157,7 @@ static APART u64 take_turn(ENVIRONMENT, const task_plan* plan, int is_due) {
     if (waits || !is_due) RUN_FLAGS |= RAN_SLICE;
     if (waits) return 0;
     run->is_owed = 0;
+    run->done = 0;
   }
   REQUIRE(run->slices < plan->most_slices, FAULT_STEPS, plan->site);
   EACH_SPAN(plan) __builtin_memcpy(m + plan->others + first, m + span->at, span->size);
@@ -151,12 +166,13 @@ static APART u64 take_turn(ENVIRONMENT, const task_plan* plan, int is_due) {
     AT(i32, HOLDS_AT) = 0;
     if (SLICES_MARK) mark(k, HOLDS_AT, 4);
   }
-  const i64 work = plan->shares_work ? MAX(i64, plan->work - SHARED_WORK, plan->work / 8) : plan->work;
+  const i64 work = work_for(m, plan, run);
   slice_context own = {{STEP_BUDGET, c->now, c->services}, work, is_later, is_later};
   const u64 stack = AT(u64, STACK_COUNT);
   const u64 outcome = plan->code(&own.base, m, k);
   AT(u64, STACK_COUNT) = stack;
   if (plan->shares_work) SHARED_WORK += work - own.work;
+  run->done += work - own.work;
   ++run->slices;
   if (outcome == PAUSED) {
     REQUIRE(!IS_HELD, FAULT_STEPS, plan->site);
@@ -168,6 +184,7 @@ static APART u64 take_turn(ENVIRONMENT, const task_plan* plan, int is_due) {
     return 0;
   }
   run->slices_of_last_run = run->slices;
+  if (is_later) run->most_done = MAX(i64, run->most_done, run->done);
   run->slices = 0;
   if (is_later) {
     put_back(m, k, plan, 1);
