@@ -57,7 +57,6 @@ class Reader {
     }
     if (project_.has_fault_routines) tree_.pous.push_back(fault_function(project_));
     Block messages = connect_messages(project_, needs_);
-    if (!project_.calculates_cams) refuse_cams();
     for (const auto& entry : options.dialect.wired_tags)
       project_.attempt([&] { wire(entry.first, entry.second); });
     std::ranges::move(messages, std::back_inserter(inputs_));
@@ -272,14 +271,6 @@ class Reader {
                                                                : type.name)),
           position);
     return true;
-  }
-
-  void refuse_cams() {
-    for (const Position cam : project_.cams) {
-      project_.attempt([&] {
-        refuse(cam, "MAPC with a saved profile is not supported; calculate it with an MCCP");
-      });
-    }
   }
 
   void wire(const std::string& name, const std::string& value) {

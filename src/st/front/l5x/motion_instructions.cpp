@@ -212,7 +212,6 @@ void gear(Lowering& at) {
 }
 
 void calculate_cam(Lowering& at) {
-  at.project().calculates_cams = true;
   // As in MC_CAM_REF.
   constexpr unsigned kMostPoints = 128;
   const std::string_view length = at.texts()[2];
@@ -225,8 +224,21 @@ void calculate_cam(Lowering& at) {
           real(at, 3), real(at, 4)});
 }
 
+bool calculates_cams(const Project& project) {
+  for (const auto* scopes : {&project.add_ons, &project.programs}) {
+    for (const auto& [name, scope] : *scopes) {
+      for (const auto& [key, routine] : scope.routines) {
+        if (routine.instructions.contains("MCCP") && (routine.is_reached() || !project.has_reach))
+          return true;
+      }
+    }
+  }
+  return false;
+}
+
 void cam(Lowering& at) {
-  at.project().cams.push_back(at.here());
+  if (!calculates_cams(at.project()))
+    refuse(at.here(), "MAPC with a saved profile is not supported; calculate it with an MCCP");
   choice(at, 12, {"BIDIRECTIONAL"});
   const std::int64_t schedule =
       choice(at, 8, {"IMMEDIATE", "PENDING", "FORWARDONLY", "REVERSEONLY", "BIDIRECTIONAL"});

@@ -122,9 +122,6 @@ class Project {
   std::set<std::string> uses;
   /// While this is set, `attempt` reports nothing, and keeps the first error here.
   std::optional<CompileError>* trial = nullptr;
-  /// Where an MAPC follows a profile, and whether some MCCP calculates one.
-  std::vector<Position> cams;
-  bool calculates_cams = false;
   /// Whether some code has a UID or UIE, under rules that have slices.
   bool holds_tasks = false;
   /// Until `attempt` has reported something.
