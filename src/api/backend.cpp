@@ -222,14 +222,13 @@ class HostBackend final : public Backend {
   void add_task_alarm(const SeatStatus& seat, client::HostReport& report) const {
     if (seat.role != replica::Role::primary || !seat.activity.has_lately_overrun(os::now())) return;
     const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(seat.controller);
-    if (loaded == nullptr || !wiring_.contains(seat.controller)) return;
+    if (loaded == nullptr || !seated_.contains(seat.controller)) return;
     const std::string task = st::task_name(*loaded->program, seat.activity.overrun_task);
     if (task.empty()) return;  // A deploy has replaced it.
     report.alarms.push_back(fmt::format(
         "task {} of {} came due before its last run had ended, so it runs late. Give it less work, "
         "a longer INTERVAL or a larger SLICE",
-        task,
-        std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id)->name));
+        task, seated_.at(seat.controller)->name));
   }
 
   [[nodiscard]] client::SeatReport explain(const SeatStatus& seat) const {
