@@ -53,12 +53,18 @@ int run_up() {
              : kFailed;
 }
 
+plant::Plant load_for_drill() {
+  return plant::load_text(plant_file, plant::read_text(plant_file), plant::every_controller,
+                          plant::resolve_by_system,
+                          options.upgrade_from.empty() ? kNewestLevel : Level::k0_7);
+}
+
 int run_part(const os::Descriptor& stop) {
   if (record_folder.empty()) throw InputError("--at needs --record");
-  if (options.deploys > 0 || options.reshapes > 0 || options.rolling_restart || on_ethernet ||
+  if (options.deploys > 0 || options.reshapes > 0 || on_ethernet ||
       xdp || check_live || only_windows) {
     throw InputError(
-        "--at does not go with --deploys, --reshapes, --rolling-restart, --ethernet, --xdp, "
+        "--at does not go with --deploys, --reshapes, --ethernet, --xdp, "
         "--check-live or --windows");
   }
   if (!report_file.empty() || !html_file.empty())
@@ -66,7 +72,7 @@ int run_part(const os::Descriptor& stop) {
   // The shell that started it may be gone.
   std::signal(SIGPIPE, SIG_IGN);
   options.recording = recording();
-  const plant::Plant plant = plant::load(plant_file);
+  const plant::Plant plant = load_for_drill();
   if (plant::has_simulated_devices(plant))
     throw InputError("simulated stock devices are drilled on one machine: leave out --at");
   return drill::run_part(plant, options, part, stop) ? kDone : kFailed;
@@ -85,9 +91,7 @@ int run_drill() {
     throw InputError(record_folder + " holds a recording already. Choose another folder");
   options.recording = recording();
   options.recording.check_live = check_live;
-  const plant::Plant described = plant::load_text(
-      plant_file, plant::read_text(plant_file), plant::every_controller, plant::resolve_by_system,
-      options.upgrade_from.empty() ? kNewestLevel : Level::k0_7);
+  const plant::Plant described = load_for_drill();
   std::optional<drill::Ethernet> ethernet;
   if (on_ethernet) options.ethernet = &ethernet.emplace(described, xdp);
   const plant::Plant& plant = ethernet ? ethernet->plant() : described;

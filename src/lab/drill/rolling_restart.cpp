@@ -29,6 +29,10 @@ bool has_its_primaries(const plant::Plant& plant, const client::PlantStatus& sta
       });
 }
 
+bool is_any_draining(const client::PlantStatus& status) {
+  return std::ranges::any_of(status.hosts, [](const auto& host) { return host && host->draining; });
+}
+
 /// A new primary shows in the status before any coupler has heard from it. Its first outputs have
 /// left once it has begun a second scan.
 bool released_since(const client::ControllerStatus& now, const client::ControllerStatus& before) {
@@ -38,13 +42,16 @@ bool released_since(const client::ControllerStatus& now, const client::Controlle
 }  // namespace
 
 RollingRestart::RollingRestart(const plant::Plant& plant, Supervisor& supervisor,
-                               const client::Client& client, const Watcher& watcher, Instant start)
+                               const client::Client& client, const Watcher& watcher, Instant start,
+ std::optional<std::uint32_t> only)
     : plant_(plant),
       supervisor_(supervisor),
       client_(client),
       watcher_(watcher),
       start_(start),
-      step_began_(start) {}
+      host_(only.value_or(0)),
+      end_(only ? *only + 1 : plant.hosts.size()),
+      step_began_(only ? os::now() : start) {}
 
 void RollingRestart::advance() {
   if (finished()) return;
@@ -65,6 +72,7 @@ bool RollingRestart::finish_step() {
     case Step::settle:
       // A host that started late has no primaries yet, so its drain would rehearse nothing.
       return watcher_.protected_since(step_began_) && watcher_.all_hosts_up() &&
+             !is_any_draining(watcher_.status()) &&
              has_its_primaries(plant_, watcher_.status(), host_) && succeeded(client_.drain(host_));
     case Step::drain: {
       if (!client_.report(host_).value_or(client::HostReport{}).vacated) return false;

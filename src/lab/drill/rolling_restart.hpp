@@ -10,15 +10,16 @@ namespace vplc::drill {
 /// thread.
 class RollingRestart {
  public:
-  /// The references must outlive it. The times that it prints count from `start`.
+  /// The references must outlive it. The times that it prints count from `start`. With
+  /// `only`, other machines restart the other hosts.
   RollingRestart(const plant::Plant& plant, Supervisor& supervisor, const client::Client& client,
-                 const Watcher& watcher, Instant start);
+                 const Watcher& watcher, Instant start, std::optional<std::uint32_t> only = {});
 
   /// Takes the next step if it can. Call it often.
   void advance();
 
   [[nodiscard]] bool finished() const {
-    return host_ == plant_.hosts.size() || !complaint_.empty();
+    return host_ == end_ || !complaint_.empty();
   }
   /// Why it gave up, if it did.
   [[nodiscard]] const std::string& complaint() const { return complaint_; }
@@ -37,7 +38,8 @@ class RollingRestart {
   const client::Client& client_;
   const Watcher& watcher_;
   Instant start_;
-  std::uint32_t host_ = 0;
+  std::uint32_t host_;
+  std::uint32_t end_;
   Step step_ = Step::settle;
   Instant step_began_;
   /// The first status that showed the present host with its primaries again.

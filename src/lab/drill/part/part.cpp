@@ -12,6 +12,7 @@
 #include "lab/drill/part/desk.hpp"
 #include "lab/drill/part/prober.hpp"
 #include "lab/drill/part/schedule.hpp"
+#include "lab/drill/part/turns.hpp"
 #include "lab/drill/recording_news.hpp"
 #include "lab/drill/scratch.hpp"
 #include "lab/drill/vigil.hpp"
@@ -129,8 +130,8 @@ verify::PartHead Part::make_head() const {
                         .hosts = names_of(stations_.hosts, plant_.hosts),
                         .fields = names_of(stations_.fields, plant_.fields)};
   head.schedule = hex_digest(
-      fmt::format("{} {} {} {} {} {} {} {} {} {}", part_.at, options_.duration.count(),
-                  options_.seed, options_.kills, options_.chaos, part_.overlaps,
+      fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", part_.at, options_.duration.count(),
+                  options_.seed, options_.kills, options_.chaos, part_.overlaps, options_.rolling_restart, options_.upgrade_from.empty(),
                   fmt::join(options_.faults, " "), part_.desk, fmt::join(head.all_addresses, " "),
                   deploy::flatten(deploy::revision_of_files(watch_.local()))));
   return head;
@@ -200,6 +201,7 @@ Launch Part::make_launch() {
                 .ring_folder = head_.ring_folder,
                 .sandbox = data / ("data-" + head_.schedule),
                 .share = Launch::Share{stations_.hosts, stations_.fields}};
+  launch.earlier_release = options_.upgrade_from;
   launch.cpus.fields.resize(plant_.fields.size());
   // An earlier attempt at the same drill may have left its own.
   if (!earlier_) fs::remove_all(launch.sandbox);
@@ -276,6 +278,9 @@ bool Part::play(Supervisor& supervisor, verify::Monitor& monitor) {
 
   RecordingNews news(monitor);
   std::optional<Clients> clients;
+  std::optional<Turns> turns;
+  if (options_.rolling_restart)
+    turns.emplace(plant_, stations_.hosts, supervisor, client_, prober_->origin(), options_.duration);
   bool measuring = false;
   for (Instant say_at = os::now() + kSayEvery; elapsed() < options_.duration;) {
     if (elapsed() >= Duration{} && !std::exchange(measuring, true)) prober_->begin_counting();
@@ -286,6 +291,7 @@ bool Part::play(Supervisor& supervisor, verify::Monitor& monitor) {
     }
     vigil_.await("a fault to be made or undone");
     strike_what_is_due(injector);
+    if (turns) turns->advance();
     news.say_what_is_new();
     if (desk_ && os::now() >= say_at) {
       say(elapsed(), count_states(plant_, desk_->status()));
@@ -301,6 +307,7 @@ bool Part::play(Supervisor& supervisor, verify::Monitor& monitor) {
   if (desk_ && must_recover && desk_->not_running() > 0)
     complain("the plant did not recover: " + count_states(plant_, desk_->status()));
   for (const std::string& complaint : injector.complaints()) complain(complaint);
+  if (turns && !turns->complaint().empty()) complain(turns->complaint());
   // The clients' last calls go on meanwhile.
   const std::jthread stopper([&] { clients.reset(); });
   wind_down(supervisor, monitor);
