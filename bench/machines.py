@@ -79,7 +79,7 @@ class Part:
         return datetime.datetime.fromisoformat(text).timestamp() - self.calendar
 
     def text(self) -> str:
-        files = (file for host in self.hosts for file in self.folder.glob(f"logs*/{host}.log"))
+        files = (file for host in self.hosts for file in self.folder.glob(f"logs*/host-{host}.log"))
         return "".join(file.read_text() for file in sorted(files))
 
     def usage(self, begin: float, end: float) -> dict[str, float]:

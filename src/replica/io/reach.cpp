@@ -38,8 +38,7 @@ void Reach::poll(Context& context, const Roster& roster, SeatIndex primary, Inst
     if (segments == 0) return;
   }
   doomed_ = witnesses != 0 ? only(kFirstWitnessVoter + primary) : CouplerSet();
-  const bool is_in_doubt = unanswered_ > 0 || awaited_ != 0 || lacks_majority_;
-  const std::uint64_t chosen = next_in_turn(posts, last_post_, is_in_doubt ? kPostsPerRetry : 1);
+  const std::uint64_t chosen = next_in_turn(posts, last_post_, is_in_doubt() ? kPostsPerRetry : 1);
   context.probe(chosen, kCycle);
   for (const wire::PostIndex post : Bits(chosen & ~silent_)) {
     if (++misses_[post] > kMostUnanswered) silent_ |= bit(post);

@@ -13,7 +13,7 @@ Turns::Turns(const plant::Plant& plant, std::vector<std::uint32_t> hosts, Superv
       supervisor_(supervisor),
       client_(client),
       start_(start),
-      share_(duration / (std::ssize(plant.hosts) + 1)) {}
+      share_(duration * 4 / 5 / std::ssize(plant.hosts)) {}
 
 void Turns::advance() {
   if (waiting_.empty()) return;

@@ -1,5 +1,5 @@
-// A rolling restart on several machines. Each host has an equal share of the duration, and its own
-// machine takes it through its turn.
+// A rolling restart on several machines. The hosts share the first four fifths of the duration, and each one's
+// own machine takes it through its turn.
 #pragma once
 
 #include "lab/drill/rolling_restart.hpp"
