@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "deploy/revision/difference.hpp"
-
 namespace vplc::deploy {
 namespace {
 
@@ -27,7 +25,9 @@ Heading heading_of(std::string_view description) {
   Heading heading;
   std::size_t read = 0;
   std::ptrdiff_t open_lists = 0;
-  for (const std::string_view line : lines_of(description)) {
+  while (read < description.size()) {
+    const std::size_t end = std::min(description.find('\n', read), description.size() - 1);
+    const std::string_view line = description.substr(read, end + 1 - read);
     const std::string key = key_in(line);
     if (open_lists == 0 && key.starts_with('[')) break;
     if (open_lists > 0 || own_keys.contains(key)) {

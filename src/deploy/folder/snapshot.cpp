@@ -31,13 +31,17 @@ const Text& Snapshot::operator[](const std::string& path) const {
   return found != files.end() ? found->second : none;
 }
 
-Snapshot snapshot_of(const plant::Plant& plant, const Revision& revision) {
-  Snapshot snapshot{revision.number,
+Snapshot snapshot_without_files(const Revision& revision) {
+  return {revision.number,
                     identity_of(revision),
                     revision.time,
                     revision.user,
                     revision.rollback_goal != 0 && revision.repeats == 0,
                     revision.ancestors};
+}
+
+Snapshot snapshot_of(const plant::Plant& plant, const Revision& revision) {
+  Snapshot snapshot = snapshot_without_files(revision);
   std::string description = revision.description;
   for (auto& [name, content] : plant::take_out_eds_copies(description))
     snapshot.files[path_in(plant, plant.file.parent_path() / name)] = Text::of(std::move(content));

@@ -33,6 +33,7 @@ struct Snapshot {
   [[nodiscard]] const Text& operator[](const std::string& path) const;
 };
 
+Snapshot snapshot_without_files(const Revision& revision);
 /// `plant` has the revision's description.
 Snapshot snapshot_of(const plant::Plant& plant, const Revision& revision);
 /// The paths whose texts differ.

@@ -11,18 +11,20 @@
 namespace vplc::deploy {
 
 std::vector<std::string> new_overloads(const plant::Plant& from, const plant::Plant& to) {
+  const std::vector<plant::Usage> after = plant::usual_usage(to);
+  const auto fits = [](const plant::Usage& usage) { return std::max(usage.cpu, usage.link) <= 1; };
+  if (std::ranges::all_of(after, fits)) return {};
   std::map<std::string, plant::Usage> before;
-  const std::vector<plant::HostForecast> old = plant::forecast(from);
+  const std::vector<plant::Usage> old = plant::usual_usage(from);
   for (std::size_t host = 0; host < old.size(); ++host) {
-    before[from.hosts[host].name] = old[host].usual;
+    before[from.hosts[host].name] = old[host];
   }
-  const std::vector<plant::HostForecast> after = plant::forecast(to);
   std::vector<std::string> lines;
   for (const auto& [share, resource] : {std::pair{&plant::Usage::cpu, "its busiest core"},
                                         std::pair{&plant::Usage::link, "its link"}}) {
     for (std::size_t host = 0; host < after.size(); ++host) {
       const std::string& name = to.hosts[host].name;
-      const double needed = after[host].usual.*share;
+      const double needed = after[host].*share;
       if (needed <= std::max(1.0, before[name].*share)) continue;
       lines.push_back(fmt::format("{} would need {:.0f}% of {}", name, 100 * needed, resource));
     }

@@ -487,7 +487,9 @@ class Planner {
                               .field = next.field,
                               .model = next.model,
                               .founding = next.founding};
-    if (takes_settings_live(old, next)) {
+    const bool has_settings = old.io.settings || old.period != next.period ||
+                              old.stop_on_standby_loss != next.stop_on_standby_loss;
+    if (has_settings && takes_settings_live(old, next)) {
       outline.io.settings = old.io.settings;
       outline.period = old.period;
       outline.stop_on_standby_loss = old.stop_on_standby_loss;

@@ -71,6 +71,14 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
   return placement;
 }
 
+IndexOfHost remembering_indexes(const plant::Plant& plant) {
+  auto indexes = std::make_shared<std::unordered_map<std::string, std::uint32_t>>();
+  return [&plant, indexes](const std::string& host) {
+    const auto known = indexes->find(host);
+    return known != indexes->end() ? known->second : (*indexes)[host] = plant.host_index(host);
+  };
+}
+
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller) {
   put_by(
       placement, [&](const std::string& host) { return plant.host_index(host); }, controller);

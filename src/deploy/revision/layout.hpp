@@ -11,6 +11,8 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller);
 /// The same, for a caller that need not search the plant for each host.
 using IndexOfHost = std::function<std::uint32_t(const std::string&)>;
+/// `plant` must outlive it.
+IndexOfHost remembering_indexes(const plant::Plant& plant);
 void put_by(const Placement& placement, const IndexOfHost& index_of_host,
             plant::Controller& controller);
 

@@ -147,19 +147,29 @@ void note_folders(const plant::Plant& plant, Revision& revision) {
 }
 
 Digests lay_out(const plant::Plant& plant, const Revision& revision) {
-  const Sharing sharing(plant, revision);
+  std::optional<Sharing> sharing;
+  const auto guess_folder = [&](const plant::Controller& controller, const File& file) {
+    if (!sharing) sharing.emplace(plant, revision);
+    return sharing->folder_for(controller, file);
+  };
+  std::set<std::string> seen;
   Listings listings(plant, revision);
   Digests digests;
   for (const plant::Controller& controller : plant.controllers) {
     const auto sources = revision.controllers.find(controller.name);
     if (sources == revision.controllers.end()) continue;
+    // Most controllers have the files of another.
+    std::string key;
+    for (const fs::path& entry : controller.program_files) key.append(entry.native()) += '\0';
+    for (const auto& [name, digest] : sources->second.files) key.append(digest).append(name) += '\0';
+    if (!seen.insert(std::move(key)).second) continue;
     std::vector<fs::path> named = listings.of(controller.program_files);
     for (const File& file : sources->second.files) {
       const auto name_of = [](const fs::path& path) { return as_utf8(path.filename()); };
       if (const auto found = std::ranges::find(named, file.first, name_of); found != named.end()) {
         digests.emplace(*found, file.second);
         named.erase(found);
-      } else if (const fs::path folder = sharing.folder_for(controller, file); !folder.empty()) {
+      } else if (const fs::path folder = guess_folder(controller, file); !folder.empty()) {
         digests.emplace(folder / file.first, file.second);
       }
     }

@@ -15,8 +15,9 @@ constexpr int kPatientPeriods = 60;
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 
 void put_all(const SeatChanges::Placements& placements, plant::Plant& plant) {
+  const IndexOfHost index_of_host = remembering_indexes(plant);
   for (plant::Controller& controller : plant.controllers)
-    put(placements.at(controller.name), plant, controller);
+    put_by(placements.at(controller.name), index_of_host, controller);
 }
 
 std::vector<std::uint8_t> members_of_all(const client::PlantStatus& status) {

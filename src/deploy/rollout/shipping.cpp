@@ -62,16 +62,19 @@ std::vector<std::uint32_t> first_users_of_code(const plant::Plant& plant,
   std::set<std::tuple<const Files&, const std::string&, std::uint32_t, const st::Dialect&, Duration,
                       std::vector<st::InputEvents>>>
       seen;
-  std::vector<std::uint32_t> indexes;
-  for (const std::uint32_t index : plant.all_controllers()) {
+  using Key = decltype(seen)::value_type;
+  std::vector<std::optional<Key>> keys(plant.controllers.size());
+  in_parallel(keys.size(), [&](std::size_t index) {
     const plant::Controller& controller = plant.controllers[index];
     const auto found = revision.controllers.find(controller.name);
-    if (found == revision.controllers.end()) continue;
+    if (found == revision.controllers.end()) return;
     const Sources& own = found->second;
-    if (seen.emplace(own.files, own.program_name, own.step_budget, own.dialect, controller.period,
-                     own.input_events(controller))
-            .second)
-      indexes.push_back(index);
+    keys[index].emplace(own.files, own.program_name, own.step_budget, own.dialect,
+                        controller.period, own.input_events(controller));
+  });
+  std::vector<std::uint32_t> indexes;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    if (keys[index] && seen.insert(std::move(*keys[index])).second) indexes.push_back(index);
   }
   return indexes;
 }

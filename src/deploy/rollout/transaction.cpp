@@ -200,14 +200,16 @@ class Transaction {
                error.what());
   }
 
-  [[nodiscard]] std::optional<Base> base_after(const Revision& revision) const {
-    Snapshot wanted = snapshot_of(proposal_.after, revision);
+  [[nodiscard]] std::optional<Base> base_after(const Revision& revision) {
+    if (!files_) files_ = snapshot_of(proposal_.after, revision).files;
+    Snapshot wanted = snapshot_without_files(revision);
+    wanted.files = *files_;
     if (!options_.rollback) return Base{std::move(wanted)};
     return base_after_rollback(proposal_.past(), snapshot_of(proposal_.before, proposal_.running),
                                std::move(wanted));
   }
 
-  void move_base() const {
+  void move_base() {
     if (!newest().description.empty()) or_warn([&] { note_base(local_, base_after(newest())); });
   }
 
@@ -484,6 +486,8 @@ class Transaction {
   const FieldCall fields_;
   Outcome outcome_;
   Revision last_recorded_;
+  /// Those of the wanted revision, which are the same once it is recorded.
+  std::optional<decltype(Snapshot::files)> files_;
   Instant changed_at_;
 };
 

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/parallel.hpp"
 #include "base/file.hpp"
 #include "os/synced_file.hpp"
 #include "plant/keys/certificate.hpp"
@@ -119,9 +120,11 @@ bool is_from_a_later_key(const fs::path& file, const Plant& plant, const std::st
 /// `goes` is asked about each controller that has a key, and is not in the plant.
 void write_field_keys(const Plant& plant, const std::function<bool(const std::string&)>& goes) {
   const HostKeys host_keys = read_host_keys(plant.keys_folder);
-  std::map<std::uint32_t, std::vector<const Controller*>> by_field;
-  for (const Controller& each : plant.controllers) by_field[each.field].push_back(&each);
-  for (std::uint32_t field = 0; field < plant.fields.size(); ++field) {
+  std::vector<std::vector<const Controller*>> by_field(plant.fields.size());
+  for (const Controller& each : plant.controllers) {
+    if (each.field < by_field.size()) by_field[each.field].push_back(&each);
+  }
+  in_parallel(plant.fields.size(), [&](std::size_t field) {
     const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
     std::set<std::string> others = controllers_in(file);
     std::string expected;
@@ -132,7 +135,7 @@ void write_field_keys(const Plant& plant, const std::function<bool(const std::st
                  "warning: {} stays as it is, since it does not match the older host.key. Copy the "
                  "right one of the two here\n",
                  file.string());
-      continue;
+      return;
     }
     std::erase_if(others, goes);
     std::string content;
@@ -144,7 +147,7 @@ void write_field_keys(const Plant& plant, const std::function<bool(const std::st
       content += field_key_lines(host_keys, {.name = name, .id = controller_id(name)});
     }
     if (!fs::exists(file) || read_secret(file) != content) write_secret(file, content);
-  }
+  });
 }
 
 }  // namespace

@@ -18,6 +18,14 @@ constexpr double kHopeless = 2;
 
 using ControllersById = std::map<std::uint32_t, const Controller*>;
 
+ControllersById linked_in(const Plant& plant) {
+  ControllersById linked;
+  for (const Controller& controller : plant.controllers) {
+    if (!controller.flows.empty()) linked[controller.id] = &controller;
+  }
+  return linked;
+}
+
 std::optional<std::uint32_t> primary_of(const Controller& controller,
                                         std::optional<std::uint32_t> gone) {
   for (const std::uint32_t host : controller.seats) {
@@ -163,12 +171,18 @@ Usage HostLoad::usage(const Host& host) const {
           std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second), devices};
 }
 
+std::vector<Usage> usual_usage(const Plant& plant) {
+  const ControllersById linked = linked_in(plant);
+  Loads loads(plant, linked);
+  for (const Controller& controller : plant.controllers) loads.add(controller, 1);
+  std::vector<Usage> usage(plant.hosts.size());
+  for (const auto& [host, load] : loads.hosts) usage[host] = load.usage(plant.hosts[host]);
+  return usage;
+}
+
 std::vector<HostForecast> forecast(const Plant& plant) {
   std::vector<HostForecast> hosts(plant.hosts.size());
-  ControllersById linked;
-  for (const Controller& controller : plant.controllers) {
-    if (!controller.flows.empty()) linked[controller.id] = &controller;
-  }
+  const ControllersById linked = linked_in(plant);
   // By host, those whose work changes if it is gone.
   std::vector<std::set<const Controller*>> affected(hosts.size());
   Loads usual(plant, linked);

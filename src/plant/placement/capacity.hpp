@@ -42,6 +42,9 @@ struct HostForecast {
 /// By host. Each controller's `scan_cost` and `scan_bytes` must have been given or measured.
 std::vector<HostForecast> forecast(const Plant& plant);
 
+/// Only HostForecast::usual, which takes a fifth of the time.
+std::vector<Usage> usual_usage(const Plant& plant);
+
 struct Assessment {
   /// With any one host gone, every controller still has a host and time to run.
   bool fits = true;

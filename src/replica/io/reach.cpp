@@ -3,9 +3,13 @@
 namespace vplc::replica {
 namespace {
 
-constexpr Duration kInterval = 500ms;
 constexpr Duration kRetry = 60ms;
 constexpr int kPostsPerRetry = 4;
+
+/// A test costs about a third of a scan.
+Duration interval(const Context& context) {
+  return std::clamp<Duration>(4 * context.timing.period, 500ms, 2s);
+}
 
 }  // namespace
 
@@ -33,7 +37,7 @@ void Reach::poll(Context& context, const Roster& roster, SeatIndex primary, Inst
     *this = Reach(true);
     witnesses_ = witnesses;
     asked_at_ = now;
-    ask_at_ = now + kInterval;
+    ask_at_ = now + interval(context);
     // Witnesses often stand in for a moment only.
     if (segments == 0) return;
   }
@@ -64,7 +68,7 @@ bool Reach::on_answer(const Context& context, const Roster& roster, wire::PostIn
   if (lacks_majority_) judge(context, roster);
   // Pairing waits for the other segments.
   if (lacks_majority_ && is_back) ask_at_ = context.now();
-  if (!lacks_majority_ && awaited_ == 0) ask_at_ = asked_at_ + kInterval;
+  if (!lacks_majority_ && awaited_ == 0) ask_at_ = asked_at_ + interval(context);
   return was_lacking && !is_lacking();
 }
 

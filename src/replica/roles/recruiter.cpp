@@ -13,6 +13,8 @@ constexpr Duration kSurveyInterval = 100ms;
 /// overload going. See journal/idle-cost.md.
 constexpr int kScansPerSurvey = 10;
 constexpr Duration kLongestSurveyInterval = 4s;
+/// A slow primary with nothing to improve looks once a period, but after at most so many intervals.
+constexpr std::int64_t kMostStepsAtRest = 5;
 /// How long a copy that is being filled may be silent before another is tried.
 constexpr int kLearnerPatiences = 3;
 constexpr std::uint32_t kMostFailedTrials = 12;
@@ -305,8 +307,10 @@ void Recruiter::survey(Instant now) {
   }
   // A slow lane sleeps most of the time, and wakes once for all its primaries.
   const bool is_shared = timing.period > kSurveyInterval && group_.size() >= wanted();
-  const Duration lanes_phase(copy_.context.services.config.seed % kSurveyInterval.count());
-  survey_at_ = is_shared ? next_step(now, kSurveyInterval, lanes_phase) : now + interval;
+  const Duration step =
+      kSurveyInterval * (content ? std::clamp<std::int64_t>(timing.period / kSurveyInterval, 1, kMostStepsAtRest) : 1);
+  const Duration lanes_phase(copy_.context.services.config.seed % step.count());
+  survey_at_ = is_shared ? next_step(now, step, lanes_phase) : now + interval;
   reconsider(now);
 }
 
