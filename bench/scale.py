@@ -27,6 +27,7 @@ from pathlib import Path
 VPLC = os.environ.get("VPLC", str(Path(__file__).parents[1] / "build" / "vplc"))
 STEPS = ("status", "rack", "one", "all")
 HEADINGS = " SECONDS PEAKS_GB      MB  MOST_MB  THREADS   CPU_S  CONNECTIONS  DISK_MB  WRITES"
+HEADINGS += "    BUSY    DISK  STOLEN"
 SECONDS_DEAD = 10
 SECONDS_CALM = 5
 SECONDS_TO_MOVE_HOME = 50
@@ -46,6 +47,15 @@ def disk_work(folder: Path) -> tuple[float, int]:
         return 0, 0
     requests, _, sectors = map(int, counters.read_text().split()[4:7])
     return sectors * 512e-6, requests
+
+
+def machine_seconds() -> list[float]:
+    """Of all CPUs: busy, waiting for a disk, and stolen by a hypervisor."""
+    user, nice, kernel, _, disk, irq, soft, stolen = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    return [ticks / os.sysconf("SC_CLK_TCK")
+            for ticks in (user + nice + kernel + irq + soft, disk, stolen)]
 
 
 class Plant:
@@ -108,18 +118,20 @@ class Plant:
     @contextlib.contextmanager
     def step(self, name: str) -> Iterator[None]:
         cpu, connections, began = self.cpu_seconds(), tcp_connections(), time.monotonic()
-        disk = disk_work(self.folder)
+        disk, machine = disk_work(self.folder), machine_seconds()
         yield
         seconds = time.monotonic() - began
         megabytes, requests = (now - before for before, now in zip(disk, disk_work(self.folder)))
+        cores = [(now - before) / seconds for before, now in zip(machine, machine_seconds())]
         used = [now - cpu.get(pid, 0) for pid, now in self.cpu_seconds().items()]
         resident = self.sizes("VmRSS")
         print(
             f"{name:22}{seconds:8.2f}{sum(self.sizes('VmHWM')) / 2**20:9.2f}"
             f"{statistics.median(resident) / 1024:8.1f}{max(resident) / 1024:9.1f}"
-            f"{max(self.sizes('Threads')):9}{statistics.mean(used):8.2f}"
+            f"{max(self.sizes('Threads')):9}{statistics.mean(used):8.3f}"
             f"{(tcp_connections() - connections) / len(used):13.1f}"
-            f"{megabytes / len(used):9.1f}{requests / len(used):8.0f}",
+            f"{megabytes / len(used):9.1f}{requests / len(used):8.0f}"
+            + "".join(f"{each:8.1f}" for each in cores),
             flush=True,
         )
 
@@ -260,7 +272,8 @@ def main() -> None:
     signal.signal(signal.SIGTERM, end_once)
     with tempfile.TemporaryDirectory() as folder:
         plant = Plant(Path(folder), options)
-        print("PEAKS is the sum of the hosts' peaks. The columns after it are for one host.")
+        print("PEAKS is the sum of the hosts' peaks. The columns after it are for one host,")
+        print("and the last three are the whole machine's CPUs.")
         print(f"{'':22}{HEADINGS}")
         try:
             if options.alone:

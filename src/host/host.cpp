@@ -144,6 +144,7 @@ struct Host::Parts {
         keys_folder(plant.keys_folder),
         keys(plant::read_host_keys(keys_folder)),
         realtime(!options.cpus.empty() || !crowded(plant, host_index)),
+        cpus_in_crowd(realtime || !may_run_in_real_time() ? os::CpuList() : os::allowed_cpus()),
         first_lanes(plant.hosts[host_index].lanes()),
         cores(plant.hosts[host_index].cores),
         link(share_of_link(plant, plant.hosts[host_index])),
@@ -181,6 +182,8 @@ struct Host::Parts {
   plant::HostKeys keys;
   std::unique_ptr<replica::KeyRing> key_ring;
   const bool realtime;
+  /// Empty without real-time priority, since a pinned lane could not then leave a busy CPU.
+  const os::CpuList cpus_in_crowd;
   const Instant began = os::now();
   const std::uint32_t first_lanes;
   /// Those that its lanes were given their CPUs by.
@@ -249,6 +252,9 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   setup.thread = lane_thread_setup(lane, host.cores, options);
   setup.device_thread = device_thread_setup(lane, host.cores, options);
   if (!realtime) setup.thread.realtime_priority = setup.device_thread.realtime_priority = 0;
+  if (const auto cpu = cpu_in_crowd(plant, host_index, lane, cpus_in_crowd); cpu && !spins(lane, options)) {
+    setup.thread = lane_thread_setup(lane, host.cores, {.cpus = {*cpu}});
+  }
   setup.config.networks = networks;
   const auto open = [&](Address address) {
     net::UdpSocket socket(address, {.offload = plant.tuning.offload,
@@ -385,7 +391,7 @@ PathHealth Host::Parts::path_health() const {
 
 Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& options)
     : parts_(std::make_unique<Parts>(plant, host_index, options)) {
-  if (!parts_->realtime) {
+  if (!parts_->realtime && !cpu_in_crowd(plant, host_index, 0, parts_->cpus_in_crowd)) {
     parts_->shortfalls = {"real-time priority: many hosts share this machine, so give --cpus"};
   }
   os::merge(parts_->shortfalls, parts_->link.shortfalls);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 
 namespace vplc::host {
 namespace {
@@ -21,17 +22,39 @@ std::size_t spinning_cpus(std::uint32_t cores, const Options& options) {
   return options.cpus.size() > spinning ? spinning : 0;
 }
 
+std::uint32_t machine_of(const plant::Host& host) {
+  const bool here = is_loopback(host.address) || is_in_test_network(host.address);
+  return here ? INADDR_LOOPBACK : host.address.ip;
+}
+
+bool is_slow(const plant::Plant& plant) {
+  return std::ranges::all_of(
+      plant.controllers, [](const plant::Controller& each) { return each.period >= kSlowPeriod; });
+}
+
 }  // namespace
 
 bool crowded(const plant::Plant& plant, std::uint32_t host_index) {
-  const auto machine = [](const plant::Host& host) {
-    const bool here = is_loopback(host.address) || is_in_test_network(host.address);
-    return here ? INADDR_LOOPBACK : host.address.ip;
+  return std::ranges::count(plant.hosts, machine_of(plant.hosts[host_index]), machine_of) >
+         (is_slow(plant) ? kMostRoamingSlowHosts : kMostRoamingHosts);
+}
+
+std::optional<std::uint32_t> cpu_in_crowd(const plant::Plant& plant, std::uint32_t host_index,
+                                          std::uint32_t lane, const os::CpuList& cpus) {
+  if (cpus.empty() || !is_slow(plant) || !crowded(plant, host_index)) return std::nullopt;
+  std::size_t turn = plant::core_of_lane(lane);
+  for (const plant::Host& earlier : std::span(plant.hosts).first(host_index))
+    turn += machine_of(earlier) == machine_of(plant.hosts[host_index]) ? earlier.cores : 0;
+  // Each class goes round all CPUs, and one host's classes keep apart.
+  return cpus[(turn + plant::class_of_lane(lane) * cpus.size() / plant::kPeriodClasses) % cpus.size()];
+}
+
+bool may_run_in_real_time() {
+  const auto trial = [] {
+    os::set_up_thread({.name = "vplc", .realtime_priority = os::kScanPriority});
+    return os::runs_in_real_time();
   };
-  const bool is_slow = std::ranges::all_of(
-      plant.controllers, [](const plant::Controller& each) { return each.period >= kSlowPeriod; });
-  return std::ranges::count(plant.hosts, machine(plant.hosts[host_index]), machine) >
-         (is_slow ? kMostRoamingSlowHosts : kMostRoamingHosts);
+  return std::async(std::launch::async, trial).get();
 }
 
 os::CpuList shared_cpus(std::uint32_t cores, const Options& options) {

@@ -14,6 +14,13 @@ os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const
 /// would spend every CPU on moving them about: journal/threads.md has the figures.
 bool crowded(const plant::Plant& plant, std::uint32_t host_index);
 
+/// On a machine that is crowded although no period is short, the CPU of `cpus` for that lane. The
+/// hosts' lanes take those in turn. Pinned, they can have real-time priority.
+std::optional<std::uint32_t> cpu_in_crowd(const plant::Plant& plant, std::uint32_t host_index,
+                                          std::uint32_t lane, const os::CpuList& cpus);
+/// Whether the kernel gives this process real-time priority.
+bool may_run_in_real_time();
+
 /// The CPUs for everything that does not spin.
 os::CpuList shared_cpus(std::uint32_t cores, const Options& options);
 /// For the thread that talks to the stock devices of that lane.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace vplc::host {
 namespace {
 
@@ -35,6 +37,22 @@ TEST(Threads, ThirtyHostsCrowdAMachineOnlyWithAShortPeriod) {
   plant.controllers.pop_back();
   plant.hosts.assign(300, {.address = {INADDR_LOOPBACK}});
   EXPECT_TRUE(crowded(plant, 0));
+}
+
+TEST(Threads, SlowHostsThatCrowdAMachineShareItsCpusEvenly) {
+  plant::Plant plant;
+  plant.hosts.assign(40, {.address = {INADDR_LOOPBACK}, .cores = 1});
+  plant.controllers.emplace_back().period = std::chrono::milliseconds(200);
+  const os::CpuList cpus{4, 5, 6, 9};
+  for (const std::uint32_t lane : {0, 1}) {
+    std::multiset<std::uint32_t> taken;
+    for (std::uint32_t host = 0; host < 40; ++host)
+      taken.insert(cpu_in_crowd(plant, host, lane, cpus).value_or(0));
+    for (const std::uint32_t cpu : cpus) EXPECT_EQ(taken.count(cpu), 10);
+  }
+  EXPECT_FALSE(cpu_in_crowd(plant, 0, 0, {}));
+  plant.hosts.resize(32);
+  EXPECT_FALSE(cpu_in_crowd(plant, 0, 0, cpus));
 }
 
 TEST(Threads, FasterClassesRankHigher) {

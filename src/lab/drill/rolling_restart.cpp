@@ -29,10 +29,6 @@ bool has_its_primaries(const plant::Plant& plant, const client::PlantStatus& sta
       });
 }
 
-bool is_any_draining(const client::PlantStatus& status) {
-  return std::ranges::any_of(status.hosts, [](const auto& host) { return host && host->draining; });
-}
-
 /// A new primary shows in the status before any coupler has heard from it. Its first outputs have
 /// left once it has begun a second scan.
 bool released_since(const client::ControllerStatus& now, const client::ControllerStatus& before) {
@@ -72,7 +68,6 @@ bool RollingRestart::finish_step() {
     case Step::settle:
       // A host that started late has no primaries yet, so its drain would rehearse nothing.
       return watcher_.protected_since(step_began_) && watcher_.all_hosts_up() &&
-             !is_any_draining(watcher_.status()) &&
              has_its_primaries(plant_, watcher_.status(), host_) && succeeded(client_.drain(host_));
     case Step::drain: {
       if (!client_.report(host_).value_or(client::HostReport{}).vacated) return false;

@@ -6,6 +6,7 @@ A machine is a network namespace on a bridge, with a monotonic clock and a boot 
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import subprocess
@@ -145,6 +146,21 @@ class PartsTest(PlantCase):
         self.assertEqual([each["kind"] for each in report["faults"]], ["start-up", "wipe", "power"])
         self.assertEqual(report["controllers_lost"], 6)
         self.assertLess(report["probes"]["network_pauses"]["ms_max"], 1500, "it was no pause")
+
+    def test_a_rolling_restart_takes_one_host_at_a_time(self) -> None:
+        parts = self.start_all("--duration", "30s", "--rolling-restart")
+        self.finish(parts)
+
+        self.expect_all_checked(self.verdict(list(MACHINES)))
+        turns = []
+        for host in HOSTS:
+            log = (self.folder / f"{host}.log").read_text()
+            (ended, took), = re.findall(rf"([\d.]+) s  {host} drained in (\d+) ms", log)
+            turns.append((float(ended) - int(took) / 1000, float(ended)))
+            own_log = (self.folder / host / "logs" / f"host-{host}.log").read_text()
+            self.assertEqual(own_log.count("event=started"), 2)
+        for (_, ended), (began, _) in zip(turns, turns[1:]):
+            self.assertLess(ended, began + 0.02)
 
     def hosts_left(self) -> bool:
         sought = f"host\0{self.spread}\0".encode()

@@ -280,7 +280,7 @@ bool Part::play(Supervisor& supervisor, verify::Monitor& monitor) {
   std::optional<Clients> clients;
   std::optional<Turns> turns;
   if (options_.rolling_restart)
-    turns.emplace(plant_, stations_.hosts, supervisor, client_, prober_->origin(), options_.duration);
+    turns.emplace(plant_, stations_.hosts, supervisor, client_, prober_->origin());
   bool measuring = false;
   for (Instant say_at = os::now() + kSayEvery; elapsed() < options_.duration;) {
     if (elapsed() >= Duration{} && !std::exchange(measuring, true)) prober_->begin_counting();
