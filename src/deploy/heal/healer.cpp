@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr int kLooks = 20;
 constexpr Duration kShortestPause = 100ms;
 constexpr Duration kLongestPause = 3s;
+/// A host with many neighbours may take longer, since each question costs as much as a scan.
+constexpr Duration kPauseForEach = 250ms;
+constexpr Duration kLongestPauseWithMany = 10s;
 /// However much news there is.
 constexpr Duration kLeastBetweenRounds = 20ms;
 /// Of the controllers whose primary is here, so many change their seats at once. One that takes
@@ -26,6 +29,14 @@ constexpr std::ptrdiff_t kMostInTransit = 8;
 constexpr Duration kUsualTransit = 10s;
 /// It asks so many further hosts for room in one round.
 constexpr std::uint32_t kHostsInSearch = 32;
+
+std::set<std::uint32_t> indexes_of(const plant::Plant& plant, const std::set<std::string>& names) {
+  std::set<std::uint32_t> hosts;
+  for (std::uint32_t host = 0; host < plant.hosts.size() && !names.empty(); ++host) {
+    if (names.contains(plant.hosts[host].name)) hosts.insert(host);
+  }
+  return hosts;
+}
 
 std::string summary_of(const std::vector<std::string>& troubles) {
   if (troubles.size() <= 1) return troubles.empty() ? "" : troubles.front();
@@ -57,11 +68,17 @@ std::jthread Healer::start() {
 Duration Healer::round(bool may_heal) try {
   const Instant began = os::now();
   const std::shared_ptr<const plant::Plant> plant = installer_.plant();
-  const std::set<std::uint32_t> asked = hosts_to_ask(*plant);
+  const std::set<std::uint32_t> callers = take_callers(*plant);
   if (plant->level < Level::k0_8) return kLongestPause;
+  std::set<std::uint32_t> asked = neighbours_in(*plant);
+  asked.insert(callers.begin(), callers.end());
   note_presence();
-  const std::uint64_t told = notices_.stamp();
-  lookout_.ask(*plant, asked);
+  // As a plant starts, each neighbour calls once. Asking all each time would cost their square.
+  const std::uint64_t stamp = notices_.stamp();
+  const bool asks_all = stamp != told_ || plant != asked_in_.lock() || began >= ask_all_at_;
+  told_ = stamp;
+  asked_in_ = plant;
+  lookout_.ask(*plant, asks_all ? asked : callers);
   Sightings sightings = lookout_.sightings_of(*plant, asked, installer_.revision_id());
   take_up();
   bool is_busy = false;
@@ -72,21 +89,31 @@ Duration Healer::round(bool may_heal) try {
     if (turn_ && turn_->ends_at < began) turn_.reset();
     is_busy = turn_.has_value();
     lock.unlock();
-    if (may_heal) is_busy |= heal(*plant, asked, std::move(sightings));
+    if (may_heal && asks_all) is_busy |= heal(*plant, asked, std::move(sightings));
     take_up();
   }
-  if (plant != installer_.plant() || told != notices_.stamp()) return {};
-  return is_busy ? kShortestPause
-                 : std::clamp(plant->heal_after / kLooks, kShortestPause, kLongestPause);
+  if (plant != installer_.plant() || told_ != notices_.stamp()) return {};
+  const Duration longest =
+      std::clamp(kPauseForEach * std::ssize(asked), kLongestPause, kLongestPauseWithMany);
+  const Instant next = os::now() + (is_busy ? kShortestPause
+                 : std::clamp(plant->heal_after / kLooks, kShortestPause, longest));
+  ask_all_at_ = !may_heal ? began : asks_all ? next : std::min(ask_all_at_, next);
+  return ask_all_at_ - os::now();
 } catch (const std::exception&) {
   // The token cannot be read just now.
   return kLongestPause;
 }
 
-std::set<std::uint32_t> Healer::hosts_to_ask(const plant::Plant& plant) {
+std::set<std::uint32_t> Healer::take_callers(const plant::Plant& plant) {
   std::unique_lock lock(mutex_);
   std::set<std::string> names = std::exchange(callers_, {});
   lock.unlock();
+  if (names.erase(host_name_) > 0) ask_all_at_ = {};
+  return indexes_of(plant, names);
+}
+
+std::set<std::uint32_t> Healer::neighbours_in(const plant::Plant& plant) const {
+  std::set<std::string> names;
   const std::uint32_t self = plant.host_index(host_name_);
   const std::uint32_t count = plant.hosts.size();
   std::set<std::uint32_t> hosts;
@@ -96,9 +123,7 @@ std::set<std::uint32_t> Healer::hosts_to_ask(const plant::Plant& plant) {
     const Amendment amendment = notices_.amendment_of(each).value_or(Amendment());
     for (const Post& post : amendment.posts) names.insert(post.home);
   }
-  for (std::uint32_t host = 0; host < count && !names.empty(); ++host) {
-    if (names.contains(plant.hosts[host].name)) hosts.insert(host);
-  }
+  hosts.merge(indexes_of(plant, names));
   // These take news to every host in a few steps, also to one that shares no controller.
   for (std::uint32_t step = 1; step < count; step *= 2) hosts.insert((self + step) % count);
   for (std::uint32_t step = 0; search_from_ && step < kHostsInSearch; ++step)

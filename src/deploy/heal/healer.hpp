@@ -44,9 +44,11 @@ class Healer {
     Instant ends_at;
   };
 
+  /// Asks all its neighbours if that is due or it has news for them, and otherwise only its callers.
   /// Returns how long to wait for the next.
   Duration round(bool may_heal);
-  [[nodiscard]] std::set<std::uint32_t> hosts_to_ask(const plant::Plant& plant);
+  [[nodiscard]] std::set<std::uint32_t> take_callers(const plant::Plant& plant);
+  [[nodiscard]] std::set<std::uint32_t> neighbours_in(const plant::Plant& plant) const;
   void note_presence();
   /// Saves the notices, and gives the host its seats.
   void take_up();
@@ -79,6 +81,10 @@ class Healer {
   /// Where it looks for room, while it does.
   std::optional<std::uint32_t> search_from_;
   std::string failure_;
+  /// When it next asks all its neighbours, and its stamp and plant when it last did.
+  Instant ask_all_at_;
+  std::uint64_t told_ = 0;
+  std::weak_ptr<const plant::Plant> asked_in_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any news_;
