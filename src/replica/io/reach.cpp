@@ -1,14 +1,20 @@
 #include "replica/io/reach.hpp"
 
+#include "replica/services.hpp"
+#include "replica/start/save_times.hpp"
+
 namespace vplc::replica {
 namespace {
 
+constexpr Duration kInterval = 500ms;
 constexpr Duration kRetry = 60ms;
 constexpr int kPostsPerRetry = 4;
+constexpr Duration kSleepyPeriod = 50ms;
 
-/// A test costs about a third of a scan.
-Duration interval(const Context& context) {
-  return std::clamp<Duration>(4 * context.timing.period, 500ms, 2s);
+/// Waking a slow lane costs more than a test, so its copies all test at one moment.
+Instant next_test(const Context& context, Instant last) {
+  if (context.timing.period < kSleepyPeriod) return last + kInterval;
+  return next_step(last, kInterval, Duration(context.services.config.seed % kInterval.count()));
 }
 
 }  // namespace
@@ -37,12 +43,13 @@ void Reach::poll(Context& context, const Roster& roster, SeatIndex primary, Inst
     *this = Reach(true);
     witnesses_ = witnesses;
     asked_at_ = now;
-    ask_at_ = now + interval(context);
+    ask_at_ = next_test(context, now);
     // Witnesses often stand in for a moment only.
     if (segments == 0) return;
   }
   doomed_ = witnesses != 0 ? only(kFirstWitnessVoter + primary) : CouplerSet();
-  const std::uint64_t chosen = next_in_turn(posts, last_post_, is_in_doubt() ? kPostsPerRetry : 1);
+  const bool is_in_doubt = unanswered_ > 0 || awaited_ != 0 || lacks_majority_;
+  const std::uint64_t chosen = next_in_turn(posts, last_post_, is_in_doubt ? kPostsPerRetry : 1);
   context.probe(chosen, kCycle);
   for (const wire::PostIndex post : Bits(chosen & ~silent_)) {
     if (++misses_[post] > kMostUnanswered) silent_ |= bit(post);
@@ -68,7 +75,7 @@ bool Reach::on_answer(const Context& context, const Roster& roster, wire::PostIn
   if (lacks_majority_) judge(context, roster);
   // Pairing waits for the other segments.
   if (lacks_majority_ && is_back) ask_at_ = context.now();
-  if (!lacks_majority_ && awaited_ == 0) ask_at_ = asked_at_ + interval(context);
+  if (!lacks_majority_ && awaited_ == 0) ask_at_ = next_test(context, asked_at_);
   return was_lacking && !is_lacking();
 }
 

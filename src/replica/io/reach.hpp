@@ -36,7 +36,6 @@ class Reach {
   bool on_answer(const Context& context, const Roster& roster, wire::PostIndex post);
 
   [[nodiscard]] bool is_lacking() const { return is_deaf() || lacks_majority_; }
-  [[nodiscard]] bool is_in_doubt() const { return unanswered_ > 0 || awaited_ != 0 || lacks_majority_; }
   [[nodiscard]] Instant deadline() const { return ask_at_; }
 
  private:

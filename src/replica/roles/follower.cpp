@@ -10,8 +10,6 @@ using wire::Standing;
 
 namespace {
 
-constexpr Duration kSleepyPeriod = 50ms;
-
 Duration handicap_of(const Context& context) {
   return context.devices != nullptr ? context.devices->paths.handicap() : Duration();
 }
@@ -383,10 +381,7 @@ Instant Follower::test_reach_at() const {
   if (!copy_.held || !has_primary) return kNever;
   // The tests that fell due in a long stall must not all come at its end.
   const schedule::Stall& stall = copy_.context.services.recovery.last_stall();
-  Instant at = std::max(reach_.deadline(), heard_at_);
-  // A slow lane sleeps, and waking it costs more than the test. So that waits for the next record.
-  const Duration period = copy_.context.timing.period;
-  if (period >= kSleepyPeriod && at > heard_at_ && !reach_.is_in_doubt()) at += period;
+  const Instant at = std::max(reach_.deadline(), heard_at_);
   const bool was_missed = reach_.deadline() <= stall.ended;
   return was_missed ? std::max(at, reach_.deadline() + std::min(stall.length, interest)) : at;
 }
