@@ -180,7 +180,8 @@ def phases(folders: list[Path]) -> None:
         show("  takeover: a host drives all that it took", zip(taken.values(), taken))
         show("  takeover: a controller's gap", gaps)
         show("  re-protection: they have all standbys", zip(mended.values(), mended))
-        pairs = [(name, a, b) for name, run in own.items() for a, b in zip(run, run[1:]) if a.time > 0]
+        pairs = [(name, a, b) for name, run in own.items()
+                 for a, b in zip(run, run[1:]) if a.time > 0]
         show("  a scan: from sample to output",
              ((b.input_age, f"{name} on {b.host} at {b.time:.1f} s") for name, _, b in pairs))
         show("  a scan: gap", ((b.time - a.time, f"{name} on {b.host} at {b.time:.1f} s")

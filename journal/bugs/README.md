@@ -31,7 +31,6 @@
 
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
-- [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
@@ -81,6 +80,7 @@
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
+- [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
 - [With one standby, a stall and a death lose the controller](kb20-stall-then-death.md)

@@ -61,8 +61,8 @@ plant::Plant load_for_drill() {
 
 int run_part(const os::Descriptor& stop) {
   if (record_folder.empty()) throw InputError("--at needs --record");
-  if (options.deploys > 0 || options.reshapes > 0 || on_ethernet ||
-      xdp || check_live || only_windows) {
+  if (options.deploys > 0 || options.reshapes > 0 || on_ethernet || xdp || check_live ||
+      only_windows) {
     throw InputError(
         "--at does not go with --deploys, --reshapes, --ethernet, --xdp, "
         "--check-live or --windows");

@@ -252,7 +252,8 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   setup.thread = lane_thread_setup(lane, host.cores, options);
   setup.device_thread = device_thread_setup(lane, host.cores, options);
   if (!realtime) setup.thread.realtime_priority = setup.device_thread.realtime_priority = 0;
-  if (const auto cpu = cpu_in_crowd(plant, host_index, lane, cpus_in_crowd); cpu && !spins(lane, options)) {
+  if (const auto cpu = cpu_in_crowd(plant, host_index, lane, cpus_in_crowd);
+      cpu && !spins(lane, options)) {
     setup.thread = lane_thread_setup(lane, host.cores, {.cpus = {*cpu}});
   }
   setup.config.networks = networks;

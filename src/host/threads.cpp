@@ -46,7 +46,8 @@ std::optional<std::uint32_t> cpu_in_crowd(const plant::Plant& plant, std::uint32
   for (const plant::Host& earlier : std::span(plant.hosts).first(host_index))
     turn += machine_of(earlier) == machine_of(plant.hosts[host_index]) ? earlier.cores : 0;
   // Each class goes round all CPUs, and one host's classes keep apart.
-  return cpus[(turn + plant::class_of_lane(lane) * cpus.size() / plant::kPeriodClasses) % cpus.size()];
+  return cpus[(turn + plant::class_of_lane(lane) * cpus.size() / plant::kPeriodClasses) %
+              cpus.size()];
 }
 
 bool may_run_in_real_time() {

@@ -15,7 +15,7 @@ vplc_python_tests(
   drill.test_dead_cabinet
   drill.test_drill
   drill.test_ethernet/2
-  drill.test_parts
+  drill.test_parts/2
   programs.test_line/2
   reshape.test_replaced_hosts/3
   reshape.test_reshape/3

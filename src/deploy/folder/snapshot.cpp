@@ -33,11 +33,11 @@ const Text& Snapshot::operator[](const std::string& path) const {
 
 Snapshot snapshot_without_files(const Revision& revision) {
   return {revision.number,
-                    identity_of(revision),
-                    revision.time,
-                    revision.user,
-                    revision.rollback_goal != 0 && revision.repeats == 0,
-                    revision.ancestors};
+          identity_of(revision),
+          revision.time,
+          revision.user,
+          revision.rollback_goal != 0 && revision.repeats == 0,
+          revision.ancestors};
 }
 
 Snapshot snapshot_of(const plant::Plant& plant, const Revision& revision) {

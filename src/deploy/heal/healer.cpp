@@ -95,8 +95,9 @@ Duration Healer::round(bool may_heal) try {
   if (plant != installer_.plant() || told_ != notices_.stamp()) return {};
   const Duration longest =
       std::clamp(kPauseForEach * std::ssize(asked), kLongestPause, kLongestPauseWithMany);
-  const Instant next = os::now() + (is_busy ? kShortestPause
-                 : std::clamp(plant->heal_after / kLooks, kShortestPause, longest));
+  const Instant next =
+      os::now() +
+      (is_busy ? kShortestPause : std::clamp(plant->heal_after / kLooks, kShortestPause, longest));
   ask_all_at_ = !may_heal ? began : asks_all ? next : std::min(ask_all_at_, next);
   return ask_all_at_ - os::now();
 } catch (const std::exception&) {

@@ -44,8 +44,8 @@ class Healer {
     Instant ends_at;
   };
 
-  /// Asks all its neighbours if that is due or it has news for them, and otherwise only its callers.
-  /// Returns how long to wait for the next.
+  /// Asks all its neighbours if that is due or it has news for them, and otherwise only its
+  /// callers. Returns how long to wait for the next.
   Duration round(bool may_heal);
   [[nodiscard]] std::set<std::uint32_t> take_callers(const plant::Plant& plant);
   [[nodiscard]] std::set<std::uint32_t> neighbours_in(const plant::Plant& plant) const;

@@ -161,7 +161,8 @@ Digests lay_out(const plant::Plant& plant, const Revision& revision) {
     // Most controllers have the files of another.
     std::string key;
     for (const fs::path& entry : controller.program_files) key.append(entry.native()) += '\0';
-    for (const auto& [name, digest] : sources->second.files) key.append(digest).append(name) += '\0';
+    for (const auto& [name, digest] : sources->second.files)
+      key.append(digest).append(name) += '\0';
     if (!seen.insert(std::move(key)).second) continue;
     std::vector<fs::path> named = listings.of(controller.program_files);
     for (const File& file : sources->second.files) {

@@ -160,7 +160,8 @@ bool review(Proposal& proposal) {
   std::string text = change.text + shown.text + describe_new_meanings(proposal);
   if (wanted.rules != running.rules)
     text += fmt::format("> The plant goes by the rules of {} from now on\n", name_of(wanted.rules));
-  if (wanted.rules != running.rules || wanted.description != running.description) warn_of_earlier_fields(proposal);
+  if (wanted.rules != running.rules || wanted.description != running.description)
+    warn_of_earlier_fields(proposal);
   // A controller that waits for consent holds up no deploy that has other work.
   const std::string waiting = describe_unaccepted(*proposal.rollout);
   const bool only_consent = text.empty() && !waiting.empty();

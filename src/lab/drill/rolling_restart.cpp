@@ -39,7 +39,7 @@ bool released_since(const client::ControllerStatus& now, const client::Controlle
 
 RollingRestart::RollingRestart(const plant::Plant& plant, Supervisor& supervisor,
                                const client::Client& client, const Watcher& watcher, Instant start,
- std::optional<std::uint32_t> only)
+                               std::optional<std::uint32_t> only)
     : plant_(plant),
       supervisor_(supervisor),
       client_(client),

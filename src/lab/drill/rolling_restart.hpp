@@ -18,9 +18,7 @@ class RollingRestart {
   /// Takes the next step if it can. Call it often.
   void advance();
 
-  [[nodiscard]] bool finished() const {
-    return host_ == end_ || !complaint_.empty();
-  }
+  [[nodiscard]] bool finished() const { return host_ == end_ || !complaint_.empty(); }
   /// Why it gave up, if it did.
   [[nodiscard]] const std::string& complaint() const { return complaint_; }
   [[nodiscard]] std::uint32_t hosts_restarted() const { return host_; }

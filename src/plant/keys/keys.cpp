@@ -12,8 +12,8 @@
 #include <sstream>
 
 #include "base/error.hpp"
-#include "base/parallel.hpp"
 #include "base/file.hpp"
+#include "base/parallel.hpp"
 #include "os/synced_file.hpp"
 #include "plant/keys/certificate.hpp"
 #include "plant/keys/host_keys.hpp"

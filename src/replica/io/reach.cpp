@@ -13,7 +13,7 @@ constexpr Duration kSleepyPeriod = 50ms;
 
 /// Waking a slow lane costs more than a test, so its copies all test at one moment.
 Instant next_test(const Context& context, Instant last) {
-  if (context.timing.period < kSleepyPeriod) return last + kInterval;
+  if (context.timing.period < kSleepyPeriod || last == Instant::min()) return last + kInterval;
   return next_step(last, kInterval, Duration(context.services.config.seed % kInterval.count()));
 }
 

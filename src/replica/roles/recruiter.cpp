@@ -308,7 +308,9 @@ void Recruiter::survey(Instant now) {
   // A slow lane sleeps most of the time, and wakes once for all its primaries.
   const bool is_shared = timing.period > kSurveyInterval && group_.size() >= wanted();
   const Duration step =
-      kSurveyInterval * (content ? std::clamp<std::int64_t>(timing.period / kSurveyInterval, 1, kMostStepsAtRest) : 1);
+      kSurveyInterval *
+      (content ? std::clamp<std::int64_t>(timing.period / kSurveyInterval, 1, kMostStepsAtRest)
+               : 1);
   const Duration lanes_phase(copy_.context.services.config.seed % step.count());
   survey_at_ = is_shared ? next_step(now, step, lanes_phase) : now + interval;
   reconsider(now);

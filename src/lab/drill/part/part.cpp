@@ -131,7 +131,8 @@ verify::PartHead Part::make_head() const {
                         .fields = names_of(stations_.fields, plant_.fields)};
   head.schedule = hex_digest(
       fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", part_.at, options_.duration.count(),
-                  options_.seed, options_.kills, options_.chaos, part_.overlaps, options_.rolling_restart, options_.upgrade_from.empty(),
+                  options_.seed, options_.kills, options_.chaos, part_.overlaps,
+                  options_.rolling_restart, options_.upgrade_from.empty(),
                   fmt::join(options_.faults, " "), part_.desk, fmt::join(head.all_addresses, " "),
                   deploy::flatten(deploy::revision_of_files(watch_.local()))));
   return head;
