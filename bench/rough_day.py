@@ -13,6 +13,8 @@ Lengths are in periods of 2 ms.
   overlap    Every 6 s, one host is stopped for 1 to 25, and a partner of it is killed meanwhile
   restart    All hosts are restarted in turn
   storm      Ten times the periods on five CPUs, and all hosts are stopped for a second
+  busy       For half of the run, each CPU is taken away for 30% of the time, 0.15 to 1.5 at once
+  busy-alone The same, with no standbys
   calm, crowded   No disturbance, with the reference load and with 1.5 times as much
   quarter, half   So much of the load, with one coupler to an address
 """
@@ -40,7 +42,10 @@ LOADS = {"crowded": 1.5, "quarter": 0.25, "half": 0.5}
 STOPS = {"hiccups": [(0, 0.5), (1.25, 0.5), (4, 0.5)], "pause": [(0.0, 2.0)]}
 SLOWDOWNS = {"brownout": 2, "brownout-3": 3}
 ROWS = ["kills", "noise", *STOPS, *SLOWDOWNS, "stalls", "overlap", "restart"]
-ROWS += ["storm", "calm", *LOADS]
+BUSY = ("busy", "busy-alone")
+ROWS += ["storm", *BUSY, "calm", *LOADS]
+BUSY_SHARE = 0.3
+BUSY_FROM_SECOND = 2
 STORM_CPUS = 5
 OVERHEADS = ("kernel", "own", "background")
 ABOVE_THE_PLANT = os.sched_param(90)
@@ -94,6 +99,17 @@ class Script:
         elif row == "storm":
             for host in HOSTS:
                 self.fault(3, f"freeze:{host}", 1)
+        elif row in BUSY:
+            for cpu in cpus:
+                self.thefts[cpu] = self.bursts(0.15 * PERIOD, 1.5 * PERIOD)
+
+    def bursts(self, shortest: float, longest: float) -> list[tuple[float, float]]:
+        mean_rest = (shortest + longest) / 2 * (1 - BUSY_SHARE) / BUSY_SHARE
+        at, bursts = float(BUSY_FROM_SECOND), []
+        while at < BUSY_FROM_SECOND + self.seconds / 2:
+            bursts.append((at, self.draw.uniform(shortest, longest)))
+            at += bursts[-1][1] + self.draw.expovariate(1 / mean_rest)
+        return bursts
 
     def moments(self, step: float) -> list[float]:
         count = int((self.seconds - 2) / step)
@@ -160,6 +176,14 @@ def unrest(report: dict[str, Any]) -> str:
     )
 
 
+def aftermath(report: dict[str, Any], seconds: int) -> str:
+    """For each period, the longest gap from a second after the last burst."""
+    began = next(fault["until_s"] for fault in report["faults"] if fault["kind"] == "start-up")
+    first = round(10 * (began + BUSY_FROM_SECOND + seconds / 2 + 1))
+    gaps = (max(period["timeline"][first:], default=0) for period in report["periods"])
+    return ", afterwards " + "/".join(f"{gap:.2f}" for gap in gaps)
+
+
 def summarise(report: dict[str, Any]) -> str:
     fastest = report["periods"][0]
     gaps = "/".join(f"{period['gap_max_periods']:.2f}" for period in report["periods"])
@@ -188,6 +212,7 @@ def measure(vplc: str, row: str, seed: int, seconds: int) -> str:
     load = LOADS.get(row, 1)
     counts = ",".join(f"{period}={round(count * load)}" for period, count in CONTROLLERS.items())
     shape = [f"--controllers={counts}", f"--seed={seed}", f"--segment={1 if load < 1 else 16}"]
+    shape += ["--standbys=0"] if row == "busy-alone" else []
     command = [vplc]
     if row == "storm":
         shape.append("--stretch=10")
@@ -204,6 +229,8 @@ def measure(vplc: str, row: str, seed: int, seconds: int) -> str:
         if file.exists() and file.read_text():
             report = json.loads(file.read_text())
             result = summarise(report) + (unrest(report) if row == "storm" else "")
+            if row in BUSY:
+                result += aftermath(report, seconds)
             if row == "kills":
                 result += f", {report['kills_that_count']:.0f} kills count"
         return f"{result}, {seconds_stolen() - stolen:.1f} s stolen"

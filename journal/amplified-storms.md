@@ -53,6 +53,23 @@ Degraded scans in the third column fell from 17,040 to 5,155. With hosts 2.1 tim
 
 **In the third column two standbys still trip 15% more than none.** Every stall there ends about when a takeover would, so a takeover gains nothing, and costs work.
 
+### On real CPUs
+
+The reference plant on a quiet machine of 32 cores, with 30% of every CPU taken for 5 s. The builds alternated, and differ in this rule and a smaller budget for captures. `bench/rough_day.py busy busy-alone` makes such runs.
+
+| | Before | With the rule | No standbys |
+|---|---|---|---|
+| Trips | 1,771,448, 1,602,781 | 1,149,211, 1,116,939 | 438,563 |
+| Degraded scans | 101,252, 94,523 | 22,559, 24,471 | |
+| Takeovers | 35,122, 34,474 | 24,948, 27,062 | |
+| Longest gap at 2 ms | 28.4, 22.1 | **54.6**, 24.7 | 9.2 |
+| Longest gap at 10 ms, from 1 to 4 s after the cause | 9.1, 6.8 | 1.3, 1.2 | 1.2 |
+| The same at 2 ms | 4.9, 1.6 | 1.5, 1.6 | 1.4 |
+| The largest host, in MB | 241, 255 | 255, 257 | 129 |
+
+**The storm now ends with its cause, but standbys still trip 2.6 times as much as none.** A profile of the lanes in a storm is flat, with next to no idle time.
+With two standbys, the CPUs of the 10 ms lanes are two thirds full in a calm plant, so 30% less of them leaves nothing. No rule about takeovers gives that time back.
+
 ## What failed
 
 | Tried | Result |
@@ -63,3 +80,39 @@ Degraded scans in the third column fell from 17,040 to 5,155. With hosts 2.1 tim
 | Keeping a silent learner for longer, and asking at once after a takeover | No gain |
 
 [`amplified-storms.patch`](amplified-storms.patch) has the simulator's counts and bursts. `vplc simulate --disturb busy` has the third column's.
+
+## Memory in a storm
+
+The flight recorder took nearly all that a storm added: in a host of a small plant, its thread's heap went from 44 to 132 MB in 14 s.
+
+- Captures that wait for the disk had 56 MB beside the reels' 48. The two now share 72 MB.
+- A deposed primary has to undo its last scan, and then put its whole state on the tape: 80 KB, copied on the lane. Thousands of those a second made each tape grow to 16 MB, and pushed the scans before a trip off the reels.
+  The tape now says that a scan was undone, and carries the usual changes. We did not build a limit on whole states instead, since it would leave gaps in just the captures that a storm causes.
+
+## Planned work
+
+We traced the lanes of the reference plant through the rolling restart of nine hosts, which took 70 s. A timer sampled every CPU 2,000 times a second, and every wait, preemption and page fault of a lane was logged.
+
+| What kept lanes from their work | In all |
+|---|---|
+| The virtual CPU did not run, so that samples are missing. The hypervisor reported 4.9 s as stolen | 4,715 ms |
+| Passes of the 2 ms lanes, beyond their first millisecond | 50 ms |
+| Page faults of the 2 ms and 10 ms lanes | 341 faults |
+| Waits of a lane for a lock of the kernel, of over 0.3 ms | None |
+
+The run had 1,314 trips. Of those, 1,157 came in two stops of the whole machine, 100 ms apart, which is [the beat of a CPU quota](stalls.md#what-it-did-not-cure). The other four episodes each had 6 to 12 lanes stall together, for 2.6 to 4.6 ms.
+**So a rolling restart still trips on that machine, and we found nothing that a starting or stopping host does to the lanes.** A deploy of all 600 programs held, with a gap of 1.46 and no trip, in one run.
+
+Two earlier traces did find faults of our own:
+
+- Lanes had thousands of page faults as they were given copies. [Their memory is now ready](late-claims.md).
+- A lane that grew its heap waited in `mprotect` for the lock of the address space: 11 ms beside compilers, and 134 ms on average in a start that was short of CPU. A thread of low priority holds that lock while it waits for a CPU.
+  Each lane now maps room for a copy at every seat before it starts. The trace above is from after that.
+
+A roll from 0.7.0 at five times the periods once had 2,494 trips, with 30 lanes stalled together. Five hosts of such a roll had none here, though 343 s were stolen from it. That cause is still not known.
+
+## The checker in a long run
+
+With `--check-live`, the checker kept up with the reference plant through 48 s and eight kills: its backlog peaked at 22 MB, and it ended 0.7 s after the plant. That run had 1,421 trips, with 6 s stolen.
+On a machine that other tenants disturbed far more, such a drill of 30 s had not reported after 100 s, when we ended it. The checker needs about eight CPUs, of which the plant's own programs are three fifths, so it cannot be made much cheaper.
+A drill of 15 minutes packs 37 GB of events, and begins to judge at a quarter of the free memory. **None was run.** We did not move the backlog to disk: our machines have no more free disk than memory, and the hosts' stores share it.

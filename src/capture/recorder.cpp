@@ -138,7 +138,8 @@ void Recorder::Parts::catch_up() try {
       if (found == tracks.end()) return;
       Track& track = found->second;
       const bool had_scans = track.has_scans();
-      track.add(scan, {scan.scan.cycle, calendar + (scan.at - now), scan.whole, bytes});
+      if (!track.add(scan, {scan.scan.cycle, calendar + (scan.at - now), scan.whole, bytes}))
+        tape.begin_anew();
       if (!had_scans && track.has_scans()) running.push_back(&track);
     });
   }

@@ -26,11 +26,18 @@ bool Reel::make_way(const replica::TapedScan& scan, const Frame& whole) {
   return newest() != before;
 }
 
+bool Reel::undo() {
+  if (strips_.empty()) return false;
+  drop_after(newest() - 1);
+  return true;
+}
+
 void Reel::add(const replica::TapedScan& scan, const Frame& frame,
                const std::shared_ptr<const Names>& names) {
   const std::size_t size = Frame::kMostHeadBytes + frame.bytes.size();
   // A film may have the strip that `drop_after` has left last.
-  const Strip* const open = strips_.empty() || frame.whole ? nullptr : strips_.back().strip.get();
+  const Strip* const open =
+      strips_.empty() || frame.whole || scan.undoes ? nullptr : strips_.back().strip.get();
   if (open == nullptr || open->edition != scan.edition ||
       open->frames.capacity() - open->frames.size() < size) {
     Strip strip{scan.edition, names};

@@ -11,6 +11,8 @@ class Reel {
   /// Call before a whole state is added. Drops the scans that it may not descend from, and returns
   /// whether there were any.
   bool make_way(const replica::TapedScan& scan, const Frame& whole);
+  /// Call before a scan that `undoes` is added. False if it has let go of the newest already.
+  [[nodiscard]] bool undo();
   /// `names` are those of the scan's edition.
   void add(const replica::TapedScan& scan, const Frame& frame,
            const std::shared_ptr<const Names>& names);

@@ -36,10 +36,14 @@ void Track::give_up() {
   awaits_whole_ = true;
 }
 
-void Track::add(const replica::TapedScan& scan, const Frame& frame) {
-  if (awaits_whole_ && !frame.whole) return;
+bool Track::add(const replica::TapedScan& scan, const Frame& frame) {
+  if (awaits_whole_ && !frame.whole) return true;
   awaits_whole_ = false;
-  if (frame.whole && reel_.make_way(scan, frame)) rewind();
+  if (scan.undoes && !reel_.undo()) {
+    awaits_whole_ = true;
+    return false;
+  }
+  if (scan.undoes || (frame.whole && reel_.make_way(scan, frame))) rewind();
   if (!names_ || scan.edition != edition_) {
     names_ = std::make_shared<Names>(program_of(scan.edition));
     edition_ = scan.edition;
@@ -51,9 +55,12 @@ void Track::add(const replica::TapedScan& scan, const Frame& frame) {
   time_ = frame.time;
   if (scan.tripped_in > seen(Cause::trip).cycle) notice(Cause::trip, scan.tripped_in);
   if (scan.faulted_in > seen(Cause::fault).cycle) notice(Cause::fault, scan.faulted_in);
-  if (!watch_) return begin_watch();
-  if (const std::string* met = watch_->play(frame, names_))
+  if (!watch_) {
+    begin_watch();
+  } else if (const std::string* met = watch_->play(frame, names_)) {
     notice(Cause::condition, frame.cycle, *met);
+  }
+  return true;
 }
 
 void Track::rewind() {

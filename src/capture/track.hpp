@@ -25,7 +25,8 @@ class Track {
   /// Scans of that edition may come, for as long as somebody else holds the program.
   void learn(std::uint64_t edition, const std::shared_ptr<const st::Program>& program,
              bool as_newest);
-  void add(const replica::TapedScan& scan, const Frame& frame);
+  /// False if it has lost track, and takes no more until a whole scan.
+  bool add(const replica::TapedScan& scan, const Frame& frame);
   /// Drops all that it has of scans, and takes no more until a whole one.
   void give_up();
   void set_conditions(const std::string& text);

@@ -326,6 +326,23 @@ TEST_F(RecorderTest, BusyControllersGetAShorterSpanAndStillShowWhatLedToATrip) {
   EXPECT_GT(trip.rows.back().cycle, 260U);
 }
 
+TEST_F(RecorderTest, AnUndoneScanLeavesNoTraceAndTakesNoWholeState) {
+  watch("Jam");
+  line_.scan(5);
+  line_.set("Jam", "TRUE");
+  line_.scan();
+  line_.next.scan = {wire::epoch_above(line_.next.scan.epoch, 1), 6};
+  line_.next.undoes = true;
+  line_.set("Level", "2");
+  line_.scan();
+  line_.next.undoes = false;
+  run_for_a_minute();
+  EXPECT_THAT(saved(), ElementsAre());
+  EXPECT_EQ(edges_in(list()), "");
+  EXPECT_EQ(changes_in(read({.tags = {"Jam"}, .cycle = 6005})), "6005:FALSE");
+  EXPECT_EQ(changes_in(read({.tags = {"Level"}, .cycle = 6005})), "6005:2.0");
+}
+
 TEST_F(RecorderTest, KnowsAProgramThatIsDeployedAgain) {
   const auto withdrawn = [&] { return programs_.begin() + 1; };
   recorder_->learn(line_.next.controller, line_.next.edition + 1, compile("Again : INT := 4;"));

@@ -24,6 +24,8 @@ class Recorders {
   std::size_t agreements = 0;
   std::size_t conflicts = 0;
   std::size_t undone = 0;
+  /// Those that took no whole state.
+  std::size_t undone_alone = 0;
   /// States that no scan has made, such as the one that a run begins from.
   std::size_t unmade = 0;
 
@@ -44,6 +46,10 @@ class Recorders {
         Copy& copy = lane.copies[scan.controller];
         const capture::Frame frame{scan.scan.cycle, {}, scan.whole, bytes};
         if (frame.whole && copy.reel.make_way(scan, frame)) ++undone;
+        if (scan.undoes) {
+          EXPECT_TRUE(copy.reel.undo());
+          ++undone_alone;
+        }
         // Short strips let the reel be trimmed to what has not been compared.
         replica::TapedScan apart = scan;
         apart.edition = frame.cycle / 4;
@@ -81,6 +87,7 @@ class Recorders {
 TEST(FlightRecorders, AgreeOnEveryScanThatTheyShow) {
   std::size_t agreements = 0;
   std::size_t undone = 0;
+  std::size_t undone_alone = 0;
   for (const char* family : {"single", "lossy", "overlap", "deploy", "storm"}) {
     // In the storms of the last four, a scan is undone although another has followed it.
     for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6, 70, 81, 295, 394}) {
@@ -91,10 +98,12 @@ TEST(FlightRecorders, AgreeOnEveryScanThatTheyShow) {
       EXPECT_EQ(recorders.unmade, 0U) << family << ' ' << seed;
       agreements += recorders.agreements;
       undone += recorders.undone;
+      undone_alone += recorders.undone_alone;
     }
   }
   EXPECT_GT(agreements, 1000U);
   EXPECT_GT(undone, 0U);
+  EXPECT_GT(undone_alone, 0U);
 }
 
 }  // namespace

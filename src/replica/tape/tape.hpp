@@ -16,6 +16,8 @@ struct TapedScan {
   std::uint32_t controller = 0;
   /// Its bytes are the state itself, and not the changes since the controller's last taped scan.
   bool whole = false;
+  /// The last taped scan has been undone, and the changes lead on from the one before it.
+  bool undoes = false;
   /// No takeover can undo the scans before it.
   bool follows_secure = false;
   wire::ScanId scan;

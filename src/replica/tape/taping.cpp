@@ -24,18 +24,23 @@ void Taping::record(const Copy& copy, ByteView changes, ScanId from, Instant at)
   // A standby may get the state that a run begins from. That is no scan, but has the cycle of one.
   if (copy.held.cycle == ledger.run_from) return;
   if (const auto count = tape->beginnings(); std::exchange(beginnings_, count) != count)
-    taped_ = {};
-  // So it is for a new copy, after a scan was undone, and after the tape was full.
-  const bool whole = !from || from != taped_;
+    taped_ = taped_from_ = {};
+  // Most takeovers undo a scan, and a whole state for each would flood the tape in a storm.
+  const bool undoes = from && from == taped_from_;
+  // So it is for a new copy, and after the tape was full.
+  const bool whole = !undoes && (!from || from != taped_);
   const TapedScan scan{.controller = copy.context.spec.id,
                        .whole = whole,
+                       .undoes = undoes,
                        .follows_secure = ledger.follows_doubt == 0,
                        .scan = copy.held,
                        .at = at,
                        .edition = ledger.edition,
                        .tripped_in = ledger.tripped_in,
                        .faulted_in = ledger.faulted_in};
-  if (tape->append(scan, whole ? copy.image.state() : changes)) taped_ = copy.held;
+  if (!tape->append(scan, whole ? copy.image.state() : changes)) return;
+  taped_ = copy.held;
+  taped_from_ = whole || from.cycle + 1 != taped_.cycle ? ScanId() : from;
 }
 
 }  // namespace vplc::replica

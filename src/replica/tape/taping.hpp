@@ -20,6 +20,8 @@ class Taping {
 
  private:
   ScanId taped_;
+  /// What that one's changes led on from, unless it was taped whole.
+  ScanId taped_from_;
   std::uint32_t beginnings_ = 0;
   /// The seat's counts, as far as a ledger has had them.
   std::uint64_t trips_;
