@@ -148,7 +148,7 @@ class Planner {
   /// A host that comes with it may have an unformatted disk, which could vouch for no first start.
   /// So the controller begins on its other hosts, and takes that one in once it is up.
   Placement founded(plant::Controller& controller) {
-    const Placement whole = placement_of(to_, controller);
+    Placement whole = placement_of(to_, controller);
     Placement first = whole;
     first.order.clear();
     std::erase_if(first.seats, std::bind_front(has, plan_.added_hosts));
@@ -160,7 +160,7 @@ class Planner {
       unfounded_.push_back(controller.name);
       return whole;
     }
-    const Placement placement = arrived_at(first, whole.preferred());
+    Placement placement = arrived_at(first, whole.preferred());
     put(placement, to_, controller);
     return placement;
   }

@@ -69,15 +69,19 @@ void warn_of_gaps(const Rhythms& before, const Rhythms& after, CarryPlan& plan) 
   }
 }
 
+Rhythms in_nanoseconds(Rhythms rhythms, std::uint64_t period) {
+  for (auto& task : rhythms)
+    task.second = {task.second.first * period, task.second.second * period};
+  return rhythms;
+}
+
 /// With another period, the count goes by the time that it stands for. A task's phase is some
 /// scans, so that time is put back by as much as any task would come earlier, and none is skipped.
-void carry_by_time(Rhythms before, std::uint64_t old_period, Rhythms after, std::uint64_t period,
-                   CarryPlan& plan) {
-  for (auto& [name, rhythm] : before)
-    rhythm = {rhythm.first * old_period, rhythm.second * old_period};
+/// The rhythms are `in_nanoseconds`.
+void carry_by_time(const Rhythms& before, std::uint64_t old_period, const Rhythms& after,
+                   std::uint64_t period, CarryPlan& plan) {
   std::uint64_t lag = 0;
-  for (auto& [name, rhythm] : after) {
-    rhythm = {rhythm.first * period, rhythm.second * period};
+  for (const auto& [name, rhythm] : after) {
     if (before.contains(name) && before.at(name).second > rhythm.second)
       lag = std::max(lag, before.at(name).second - rhythm.second);
   }
@@ -103,8 +107,10 @@ void carry_scan_count(const nlohmann::json& from, const nlohmann::json& to, Carr
   const Rhythms after = to.value("/declared/rhythms"_json_pointer, Rhythms());
   const std::uint64_t old_period = from.value("/declared/period_ns"_json_pointer, std::uint64_t{});
   const std::uint64_t period = to.value("/declared/period_ns"_json_pointer, std::uint64_t{});
-  if (old_period != 0 && period != 0 && old_period != period)
-    return carry_by_time(before, old_period, after, period, plan);
+  if (old_period != 0 && period != 0 && old_period != period) {
+    return carry_by_time(in_nanoseconds(before, old_period), old_period,
+                         in_nanoseconds(after, period), period, plan);
+  }
   if (before == after) return plan.copy(kScanCount, kScanCount.offset);
   warn_of_gaps(before, after, plan);
   plan.convert(kScanCount, kScanCount, [=](ByteView old, ByteSpan now) {
