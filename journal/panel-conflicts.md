@@ -55,6 +55,7 @@ All else that counts in periods was read for the same mistake:
 |---|---|
 | Presses | **Wrong, and mended.** The longest press was counted in the description's period, which is not the one in force during a deploy. A slow task could then miss a press that was confirmed |
 | A call's time to enter a scan, and the status and metrics | The same mistake, and mended |
+| The age of a disk at a resume | **Wrong, and mended.** Cycles were turned into time by the next run's period. After a deploy of a tenth of the period to a lost controller, disks that were 30 s old passed for fresh, and could hide a stop |
 | Repeats of calls, forces, MQTT commands | They go by ids, places and times |
 | Links | They carry their sender's period |
 | Streams | They go by the description's period only for their patience |

@@ -111,6 +111,33 @@ TEST(NewPeriod, AppliesInOneScanAndCanBeUndone) {
   }
 }
 
+TEST(NewPeriod, AShorterOneHidesNoOldDisksFromAResume) {
+  Retimed plant(1ms);
+  World& world = plant.world;
+  world.excuse_deadlines();
+  world.run_for(2s);
+  std::vector<Disk::Contents> old;
+  old.reserve(world.host_count());
+  for (std::uint32_t host = 0; host < world.host_count(); ++host)
+    old.push_back(plant.host(host).disk().contents());
+  world.run_for(6s);
+  for (std::uint32_t host = 0; host < world.host_count(); ++host) {
+    plant.host(host).crash();
+    plant.host(host).disk().replace(old[host]);
+  }
+  plant.change.tell_hosts();
+  world.start_hosts();
+  world.run_for(3s);
+  std::vector<replica::StopDoubt> doubts;
+  for (std::uint32_t host = 0; host < world.host_count() && doubts.empty(); ++host) {
+    world.call(host, {0, [](Request& request) { request.kind = Request::Kind::restart; }, 3s,
+                      [&](Outcome outcome, const Request& request) {
+                        if (outcome == Outcome::done) doubts.push_back(request.doubt);
+                      }});
+  }
+  EXPECT_THAT(doubts, testing::ElementsAre(replica::StopDoubt::old_state));
+}
+
 TEST(NewPeriod, SurvivesTheDeathOfAnyCopyAfterAnyDatagram) {
   for (const Duration period : {2ms, 12ms, 100ms}) {
     for (const std::uint32_t standbys : {1, 2}) {

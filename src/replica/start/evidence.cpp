@@ -26,6 +26,20 @@ bool restarts_unasked(const Context& context) {
   return revision.restarts_unasked.value_or(context.spec.restarts_unasked);
 }
 
+Duration period_since_save(const Context& context) {
+  const Duration next = context.spec.period;
+  const auto is_slower = [&](const Edition& each) {
+    return context.settings_of(each).period > next;
+  };
+  if (std::ranges::none_of(context.editions.all(), is_slower)) return next;
+  const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
+  if (!found) return next;
+  Ledger ledger;
+  std::memcpy(&ledger, found->state.data(), sizeof ledger);
+  const Edition* const stored = context.editions.find(ledger.edition);
+  return stored != nullptr ? std::max(next, context.settings_of(*stored).period) : next;
+}
+
 std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period) {
   const Report& newest = census[seat];
   const Epoch last_start = census.latest_start(census.born(newest.disk.birth));
@@ -40,14 +54,15 @@ std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, 
   });
 }
 
-Cycle last_cycle_beside(const Report& report, const Spec& spec) {
+Cycle last_cycle_beside(const Report& report, const Context& context) {
   if (report.stored_final) return report.stored.cycle;
-  return report.stored.cycle + scans_in(kOldestTrustedSave, spec.period);
+  return report.stored.cycle + scans_in(kOldestTrustedSave, period_since_save(context));
 }
 
-bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied, const Spec& spec) {
-  return applied > std::max(census[seat].stored.cycle, spec.first_cycle) +
-                       scans_in(kOldestTrustedSave, spec.period);
+bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied,
+                        const Context& context) {
+  return applied > std::max(census[seat].stored.cycle, context.spec.first_cycle) +
+                       scans_in(kOldestTrustedSave, period_since_save(context));
 }
 
 void note_departure(const Context& context, Storage& storage, Cycle held) {
@@ -77,7 +92,7 @@ bool nothing_is_seen_missing(const Census& census, SeatIndex seat, Cycle applied
     return receipt.cycle > newest.stored.cycle && (receipt.seats != 0 || !newest.stored_final);
   };
   return has_same_hosts && (census.bad_disks(seat) | census.where(is_ahead)) == 0 &&
-         applied <= last_cycle_beside(newest, context.spec);
+         applied <= last_cycle_beside(newest, context);
 }
 
 bool disks_would_show_a_write(const Context& context) {

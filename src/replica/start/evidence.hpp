@@ -20,12 +20,17 @@ bool restarts_unasked(const Context& context);
 /// put back to an older copy, and nothing tells the two apart.
 std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period);
 
+/// The longest that the run of this seat's stored state can have had since. A deploy may have given
+/// the next run a shorter one, by which a long time would seem short.
+Duration period_since_save(const Context& context);
+
 /// Whether couplers have applied scans from so long after the state at `seat` that its disk had
 /// stopped saving, has gone back, or was not the last.
-bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied, const Spec& spec);
+bool couplers_are_ahead(const Census& census, SeatIndex seat, Cycle applied,
+                        const Context& context);
 
 /// The last cycle that a copy may have stored, if it lost power together with the one that reports.
-Cycle last_cycle_beside(const wire::Report& report, const Spec& spec);
+Cycle last_cycle_beside(const wire::Report& report, const Context& context);
 
 /// A copy that holds that cycle leaves a run which goes on. It stores a receipt for the next that
 /// names no disk, so that nothing restarts from its state while a later one may be on a silent

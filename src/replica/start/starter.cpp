@@ -64,7 +64,8 @@ std::uint64_t stale_beside(const Census& census, SeatIndex newest, Context& cont
   if (newest != context.spec.seat || !census[newest].stored || context.level() < Level::k0_8)
     return 0;
   const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
-  return stale_disks(census, newest, found ? ledger_of(*found).run_from : 0, context.spec.period);
+  return stale_disks(census, newest, found ? ledger_of(*found).run_from : 0,
+                     period_since_save(context));
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -368,8 +369,8 @@ StopDoubt Starter::doubt_of(SeatIndex newest) const {
   if (!trusts_last_disk &&
       (census_.ran_on_one_disk(newest) || stale_beside(census_, newest, context_) != 0))
     return StopDoubt::one_disk;
-  return couplers_are_ahead(census_, newest, last_applied_, context_.spec) ? StopDoubt::old_state
-                                                                           : StopDoubt::none;
+  return couplers_are_ahead(census_, newest, last_applied_, context_) ? StopDoubt::old_state
+                                                                      : StopDoubt::none;
 }
 
 std::optional<Outcome> Starter::refusal(SeatIndex newest) {
@@ -692,7 +693,7 @@ std::optional<Launch> Starter::launch() {
     cycle = std::max(cycle, dated) + (trusts_date ? 0 : resumes * kResumeCycles);
     cycle = std::max(cycle, last_applied_ + 1);
     if (spares_a_seat()) {
-      ledger.given_up.add(last_cycle_beside(census_[spec.seat], spec), cycle);
+      ledger.given_up.add(last_cycle_beside(census_[spec.seat], context_), cycle);
     } else if (request_ != nullptr && request_->doubt == StopDoubt::missing_disk) {
       ledger.given_up.add(stored.cycle, cycle);
     }
