@@ -26,14 +26,13 @@ std::unique_ptr<Driver> Drivers::make(const IoMap& io, std::size_t coupler, Addr
                                           listener);
 }
 
-std::string Drivers::prepare(const IoMap& io, std::size_t coupler, Address address) {
+std::shared_ptr<enip::Ear> Drivers::prepare(const IoMap& io, std::size_t coupler, Address address,
+                                            std::uint32_t group, Instant now) {
   const std::optional<EnipConnection>& enip = io.device_of(coupler)->enip;
-  try {
-    if (enip) shared_->stations.towards(address.ip, enip->originator);
-  } catch (const std::runtime_error& error) {
-    return error.what();
-  }
-  return "";
+  if (!enip) return nullptr;
+  enip::Station& station = shared_->stations.towards(address.ip, enip->originator);
+  return group != 0 ? station.ear_for(address.ip, group, io.couplers[coupler].watchdog, now)
+                    : nullptr;
 }
 
 void Drivers::flush() {

@@ -7,6 +7,7 @@
 #include "device/filters.hpp"
 
 namespace vplc::enip {
+class Ear;
 class Stations;
 }  // namespace vplc::enip
 
@@ -21,8 +22,11 @@ class Drivers {
   /// For the device behind that coupler, which is at `address` now. It keeps no part of `io`.
   std::unique_ptr<Driver> make(const IoMap& io, std::size_t coupler, Address address,
                                Listener& listener, const Memory& inherited = {});
-  /// Sets up what a driver would need of this machine, and sends nothing. Returns any obstacle.
-  std::string prepare(const IoMap& io, std::size_t coupler, Address address);
+  /// Sets up what a driver would need of this machine, and sends nothing. While the result lasts,
+  /// it keeps for that driver what the device sends to its `group`, unless that is 0. Throws any
+  /// obstacle as a std::runtime_error.
+  std::shared_ptr<enip::Ear> prepare(const IoMap& io, std::size_t coupler, Address address,
+                                     std::uint32_t group, Instant now);
   /// Sends the frames that the drivers have posted. It must follow each round of their steps.
   void flush();
   [[nodiscard]] Filters& filters();

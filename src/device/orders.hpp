@@ -3,7 +3,9 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 
+#include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 
@@ -11,6 +13,13 @@ namespace vplc::device {
 
 /// What a driver hands to the driver that follows it on another host. All zeros at first.
 using Memory = std::array<std::uint8_t, 40>;
+
+/// Its first four bytes may name a multicast group, in which other hosts hear the device. Or 0.
+inline std::uint32_t group_in(const Memory& memory) {
+  std::uint32_t ip = 0;
+  std::memcpy(&ip, memory.data(), sizeof ip);
+  return is_multicast({ip}) ? ip : 0;
+}
 
 /// A device that takes no connection for so long may have rebooted, and so dropped its outputs.
 inline constexpr Duration kShortestReboot = std::chrono::milliseconds(500);
@@ -59,6 +68,8 @@ struct Reading {
   bool is_unconfirmed = false;
   /// Its connection has ended since it was last sent the program's outputs.
   bool is_reopened = false;
+  /// The driver's readings began right after the last that it has inherited.
+  bool is_seamless = false;
 
   [[nodiscard]] bool is_safe() const { return written == Writing::safe && !is_unconfirmed; }
 };

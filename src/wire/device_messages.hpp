@@ -21,11 +21,14 @@ struct Paths {
   /// Of a question, as in replica::PortOrders. The second needs the first.
   bool knocks = false;
   CouplerSet knocks_answered = 0;
+  /// Of a question: each device whose inputs go to a multicast group, and that group.
+  ByteView groups{};
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.step, m.devices, m.suspects, m.to_prove);
-    io.trailer(m.knocks);
-    io.trailer(m.knocks_answered);
+    io.added(m.knocks);
+    io.added(m.knocks_answered);
+    io.trailer(m.groups);
   }
 };
 

@@ -41,6 +41,14 @@ TEST(EnipMessages, OutputsGoToThePortThatTheAdapterNames) {
   EXPECT_EQ(read_reply(whole, 9).grant.output_port, 2200);
 }
 
+TEST(EnipMessages, InputsGoToTheGroupThatTheAdapterNames) {
+  Bytes whole = in_session(kGranted);
+  whole.insert(whole.end(), {1, 0x80, 16, 0, 0, 2, 0x08, 0xAE, 239, 192, 1, 32});
+  whole.resize(whole.size() + 8);
+  whole[2] += 20;
+  EXPECT_EQ(read_reply(whole, 9).grant.inputs_to, (Address{0xEFC0'0120, 2222}));
+}
+
 TEST(EnipMessages, OnlyAWholeIdentityHasAStatus) {
   Bytes whole(58);
   whole[0] = 0x63;

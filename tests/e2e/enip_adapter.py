@@ -6,7 +6,8 @@ itself, to know which machine sent them. SIGUSR1 has the first adapter send five
 
 $ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
 sends inputs a fifth late, and "port-2222" sends them from that port. With "runs-once" its status
-says "run" in only one answer, which it logs.
+says "run" in only one answer, which it logs. With "multicast" it can send its inputs to a group, and
+SIGURG then sets their top bit for two packets.
 """
 
 import asyncio
@@ -34,7 +35,7 @@ class Adapter:
     def __init__(self, ip):
         self.ip, self.owner, self.last, self.count = ip, None, None, 0
         self.port, self.sender = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
-        self.jam_in_scan, self.is_mute = None, False
+        self.jam_in_scan, self.is_mute, self.group, self.pulse = None, False, None, 0
         self.port.bind((ip, 2222))
         self.sender.bind((ip, 0))
         if "port-2222" in QUIRKS:
@@ -53,15 +54,19 @@ class Adapter:
         (input_id, triad, multiplier, rpi, outward, _, inward,
          transport, words) = struct.unpack_from("<6xI8sB3xIHIHBB", request)
         path = request[36:]
-        assert (transport, len(path), outward >> 9, inward >> 9) == (1, 2 * words, 36, 36)
+        assert (transport, len(path), outward >> 9) == (1, 2 * words, 36)
+        to_group = {20: True, 36: False}[inward >> 9]
         path = path.removeprefix(KEY)
         for is_wrong, *status in ((path[0] == 0x34, 0x114), (path[:8] != ASSEMBLIES, 0x117),
                                   (outward % 512 != 14, 0x127, 14), (inward % 512 != 6, 0x128, 6),
+                                  (to_group and "multicast" not in QUIRKS, 0x124),
                                   (self.owner and self.owner[1] == triad, 0x100),
                                   (self.owner, 0x106)):
             if is_wrong:
                 return struct.pack(f"<BB{len(status)}H8s2x", 1, len(status), *status, triad)
         self.owner, self.taken, self.sent, self.runs = (peer, triad), None, 2**32 - 50, False
+        self.group = "239.192.1." + self.ip.rpartition(".")[2] if to_group else None
+        input_id = random.getrandbits(32) if to_group else input_id
         self.input_id, self.output_id = input_id, random.getrandbits(32)
         self.timeout = (4 << multiplier) * rpi / 1e6
         self.ends_at = time.monotonic() + max(self.timeout, 10)
@@ -80,10 +85,11 @@ class Adapter:
         due = time.monotonic()
         while due < self.ends_at:
             self.sent += 1
-            jam = 0x80 * (self.count >> 16 == self.jam_in_scan)
+            jam = 0x80 * (self.count >> 16 == self.jam_in_scan) | (self.pulse > 0) << 31
+            self.pulse = max(self.pulse - 1, 0)
             try:
                 self.sender.sendto(inputs(self.input_id, self.sent, self.count | jam),
-                                   (self.owner[0], 2222))
+                                   (self.group or self.owner[0], 2222))
             except OSError:
                 pass
             due = max(due + rpi, time.monotonic())
@@ -107,7 +113,8 @@ class Adapter:
 
     def jam(self):
         """Sets input bit 7 for one scan of examples/redundant, which sends each scan's number."""
-        self.jam_in_scan = (self.count >> 16) + 1
+        self.pulse = 2 * ("multicast" in QUIRKS)
+        self.jam_in_scan = None if self.pulse else (self.count >> 16) + 1
 
     def spoil(self):
         to = self.owner[0], 2222
@@ -137,6 +144,9 @@ class Adapter:
                     service = {0x54: self.open, 0x4E: self.close}[data[16]]
                     answer = service(data[22:], writer.get_extra_info("peername")[0])
                     data = data[:14] + struct.pack("<HH", len(answer) + 2, data[16] | 0x80) + answer
+                    if service == self.open and answer[0] == 0 and self.group:
+                        data = data[:6] + b"\3" + data[7:] + struct.pack("<HH", 0x8001, 16)
+                        data += struct.pack(">HH4s8x", 2, 2222, socket.inet_aton(self.group))
                 writer.write(struct.pack("<HHI4x12s", command, len(data), 77, context) + data)
         except (asyncio.IncompleteReadError, OSError):
             writer.close()

@@ -55,6 +55,12 @@ TEST_F(Enip, TheOriginatorIsASpareAddress) {
   expect_refusal(text(kFromEds, "", "originator = '10.0.0.9:2222'\n"), "with no port");
 }
 
+TEST_F(Enip, InputsGoToAGroupOnlyIfThatIsStatedAndTheOriginatorMoves) {
+  EXPECT_FALSE(connection(text(kFromEds)).multicast);
+  EXPECT_TRUE(connection(text(kFromEds + "multicast = true")).multicast);
+  expect_refusal(text(kFromEds + "multicast = true", "", "originator = 'host'\n"), "that moves");
+}
+
 TEST_F(Enip, AnEdsFileGivesSizesKeyAndConfiguration) {
   const IoMap io = described(text(kFromEds + "parameters = {'Input size' = 6, Param7 = -2.0}"))
                        .controllers[0]

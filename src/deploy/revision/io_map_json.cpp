@@ -82,8 +82,18 @@ static void from_json(const Json& json, ModbusBlock& block) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModbusSetting, address, value)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EnipConnection, originator, rpi, timeout_code, path,
-                                   has_output_header, has_input_header)
+
+#define VPLC_ENIP_KEYS originator, rpi, timeout_code, path, has_output_header, has_input_header
+
+static void to_json(Json& nlohmann_json_j, const EnipConnection& nlohmann_json_t) {
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, VPLC_ENIP_KEYS))
+  if (nlohmann_json_t.multicast) NLOHMANN_JSON_TO(multicast)
+}
+
+static void from_json(const Json& nlohmann_json_j, EnipConnection& nlohmann_json_t) {
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, VPLC_ENIP_KEYS))
+  nlohmann_json_t.multicast = nlohmann_json_j.value("multicast", false);
+}
 
 #define VPLC_DEVICE_KEYS \
   coupler, address, unit, poll, reads, writes, setup, watchdog_register, watchdog_value

@@ -63,11 +63,13 @@ Instant Driver::next_packet_at() const {
 }
 
 void Driver::await(device::Waits& waits) const {
-  if (station_) station_->await(waits, !is_paced_, !is_paced_ || !link_);
+  const Ear* const ear = link_ ? link_->ear.get() : nullptr;
+  if (station_) station_->await(waits, !is_paced_ && ear == nullptr, !is_paced_ || !link_);
+  if (ear != nullptr && !is_paced_) waits.add(ear->descriptor(), POLLIN);
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
   proof_.await(waits);
-  if (!link_ && inherited_.own_ip == 0) return waits.at_leisure(paused_until_);
+  if (!link_ && inherited_.consumer == 0) return waits.at_leisure(paused_until_);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
 }
@@ -78,6 +80,11 @@ void Driver::step(device::Waits& waits, Instant now) {
     if (station_)
       dropped_ +=
           station_->step(waits, lease_, is_paced_ || (link_ && now >= link_->fails_at), now);
+    if (link_ && link_->ear) {
+      if (waits.take(link_->ear->descriptor()) || is_paced_ || now >= link_->fails_at)
+        link_->ear->listen(now);
+      overhear(now);
+    }
     if (now < lease_ && !has_left()) work(waits, now);
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
@@ -87,7 +94,7 @@ void Driver::step(device::Waits& waits, Instant now) {
 void Driver::work(device::Waits& waits, Instant now) {
   if (session_) {
     follow_session(waits, now);
-  } else if (!link_ && now >= paused_until_ && (inherited_.own_ip != 0 || waits.take_leisure())) {
+  } else if (!link_ && now >= paused_until_ && (inherited_.consumer != 0 || waits.take_leisure())) {
     begin(waits, now);
   }
   if (!link_) return;
@@ -95,6 +102,7 @@ void Driver::work(device::Waits& waits, Instant now) {
     if (link_->knows_input_number) proof_.note_silence(silent_since_, now);
     throw std::runtime_error(link_->knows_input_number
                                  ? "its inputs have stopped"
+                             : link_->ear ? "it takes the connection, but its multicast inputs do not come here"
                                  : "it takes the connection, but no inputs come to UDP port 2222");
   }
   proof_.step(waits, now);
@@ -113,15 +121,15 @@ void Driver::work(device::Waits& waits, Instant now) {
 void Driver::begin(device::Waits& waits, Instant now) {
   silent_since_ = std::min(silent_since_, now);
   const std::optional<std::string> obstacle =
-      inherited_.own_ip != 0 ? filters_.last_guard(adapter_.ip) : filters_.guard(adapter_.ip);
+      inherited_.consumer != 0 ? filters_.last_guard(adapter_.ip) : filters_.guard(adapter_.ip);
   if (obstacle && !obstacle->empty()) throw std::runtime_error(*obstacle);
   is_filtered_ = obstacle.has_value();
   Station* const known =
-      inherited_.own_ip != 0 ? stations_.last_towards(adapter_.ip, terms_.originator) : nullptr;
+      inherited_.consumer != 0 ? stations_.last_towards(adapter_.ip, terms_.originator) : nullptr;
   station_.emplace(known != nullptr ? *known : stations_.towards(adapter_.ip, terms_.originator),
                    adapter_.ip, static_cast<device::Row&>(*this), now);
   dropped_ += station_->step(waits, lease_, false, now);
-  if (inherited_.own_ip == 0) {
+  if (inherited_.consumer == 0) {
     station_->announce(now, now - kReopenAfter / 2);
     station_->remind();
     // One that only reads must not end the connection of the coupler that it is to replace.
@@ -129,7 +137,7 @@ void Driver::begin(device::Waits& waits, Instant now) {
                      writes() ? Session::Goal::replace : Session::Goal::open, now);
     return;
   }
-  if (inherited_.own_ip != station_->ip()) {
+  if (inherited_.consumer != station_->ip() && !is_multicast({inherited_.consumer})) {
     proof_.note_earlier_service();
     throw std::runtime_error(
         "its connection is another host's, since its 'originator' is \"host\"");
@@ -143,6 +151,10 @@ void Driver::begin(device::Waits& waits, Instant now) {
   // However many hosts have sent since, they had only the leases of these scans.
   link_->output_number +=
       (orders_.number - link_->scan) * (orders_.lease_length / terms_.rpi + kMostEarlyPackets);
+  if (!link_->ear) return;
+  link_->heard_after = now - watchdog_;
+  link_->ear->listen(now);
+  overhear(now);
 }
 
 void Driver::follow_session(device::Waits& waits, Instant now) {
@@ -158,14 +170,16 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
     ++dropped_;
     throw std::runtime_error("its answer is not EtherNet/IP, or is to another request");
   }
-  const auto& [output_id, input_id, output_interval, input_interval, port] = reply.grant;
+  const auto& [output_id, input_id, output_interval, input_interval, port, inputs_to] = reply.grant;
+  if (terms_.multicast && (!is_multicast(inputs_to) || inputs_to.port != kIoPort))
+    throw std::runtime_error("it names no multicast group at UDP port 2222: leave out 'multicast'");
   // The first would shorten its timeout.
   if (output_interval < terms_.rpi || input_interval > watchdog_ / kInputsPerWatchdog) {
     throw std::runtime_error(
         fmt::format("it grants outputs every {} and inputs every {}: change 'rpi'",
                     format_duration(output_interval), format_duration(input_interval)));
   }
-  link_up({station_->ip(), output_id, input_id, static_cast<std::uint32_t>(input_interval / 1us),
+  link_up({terms_.multicast ? inputs_to.ip : station_->ip(), output_id, input_id, static_cast<std::uint32_t>(input_interval / 1us),
            static_cast<std::uint32_t>(output_interval / 1us), port},
           std::max(watchdog_, kPatienceForFirstInputs), delay, now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
@@ -187,7 +201,10 @@ void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, In
   link_ =
       Link{legacy, now, now + patience, now, now, Lag(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
+  reading_.is_seamless = false;
   silent_since_ = now + legacy.input_interval_us * 1us;
+  if (is_multicast({legacy.consumer}))
+    link_->ear = station_->station().ear_for(adapter_.ip, legacy.consumer, watchdog_, now);
 }
 
 void Driver::link_down() {
@@ -195,6 +212,19 @@ void Driver::link_down() {
   link_.reset();
   proof_.end();
   if (station_) station_->close();
+}
+
+void Driver::overhear(Instant now) {
+  const std::shared_ptr<Ear> ear = link_->ear;
+  // It has some that an earlier driver has read.
+  const bool is_first = link_->heard == 0;
+  // A failure ends the link.
+  while (const Ear::Packet* const packet = link_ ? ear->after(link_->heard) : nullptr) {
+    link_->heard = packet->number;
+    const device::Frame frame{device::peer_at({adapter_.ip, kIoPort}), packet->bytes,
+                              now - packet->came_at};
+    if (!on_frame(frame, packet->came_at, now) && !is_first) ++dropped_;
+  }
 }
 
 bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
@@ -218,6 +248,9 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
 
 void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   const Duration interval = link_->input_interval_us * 1us;
+  // One lost packet is no worse than at any other time.
+  if (link_->readings == 0 && link_->has_had_inputs)
+    reading_.is_seamless = link_->ear && inputs.number - link_->input_number <= 2;
   link_->lag.note(inputs.number - link_->input_number, came_at);
   link_->input_number = inputs.number;
   link_->knows_input_number = true;
@@ -308,7 +341,7 @@ void Driver::on_sent(Instant ended) {
 
 void Driver::fail(const std::string& cause, Instant now) {
   // A host that cannot have the address leaves the connection to one that can.
-  const bool was_connected = link_ || (station_ && std::exchange(inherited_, {}).own_ip != 0);
+  const bool was_connected = link_ || (station_ && std::exchange(inherited_, {}).consumer != 0);
   if (link_) may_hold_ = link_->may_be_on();
   session_.reset();
   link_down();

@@ -36,8 +36,8 @@ class Driver final : public device::Driver, device::Row {
  private:
   /// All that it takes to go on with a connection.
   struct Legacy {
-    /// 0 if there is none.
-    std::uint32_t own_ip = 0;
+    /// Where its inputs go: this end's address, or a multicast group. 0 if there is none.
+    std::uint32_t consumer = 0;
     std::uint32_t output_id = 0;
     std::uint32_t input_id = 0;
     std::uint32_t input_interval_us = 0;
@@ -65,6 +65,9 @@ class Driver final : public device::Driver, device::Row {
     Lag lag;
     /// The Orders::number of its last packet.
     std::uint64_t sent_in = 0;
+    /// If its inputs go to a group. It has had the packets up to that one.
+    std::shared_ptr<Ear> ear{};
+    std::uint64_t heard = 0;
     /// While there is cause.
     std::optional<Ping> ping{};
     bool knows_input_number = false;
@@ -98,6 +101,7 @@ class Driver final : public device::Driver, device::Row {
   /// Its inputs are known to have that `delay`.
   void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
   void link_down();
+  void overhear(Instant now);
   bool on_frame(const device::Frame& frame, Instant after, Instant now) override;
   void take(const Inputs& inputs, Instant came_at, Instant now);
   void judge_lag(Instant now);

@@ -23,6 +23,7 @@ constexpr U16 kIdentityItem = 0x0C;
 constexpr U16 kConnectedItem = 0xB1;
 constexpr U16 kUnconnectedItem = 0xB2;
 constexpr U16 kOutputAddressItem = 0x8000;
+constexpr U16 kInputAddressItem = 0x8001;
 constexpr U16 kSequencedItem = 0x8002;
 constexpr U8 kForwardOpen = 0x54;
 constexpr U8 kForwardClose = 0x4E;
@@ -31,6 +32,7 @@ constexpr std::array<U8, 5> kConnectionManager{2, 0x20, 6, 0x24, 1};
 /// Two ticks of 1,024 ms.
 constexpr std::array<U8, 2> kPatience{10, 2};
 constexpr U16 kScheduledPointToPoint = 0x4800;
+constexpr U16 kScheduledMulticast = 0x2800;
 constexpr U8 kCyclicClass1 = 1;
 constexpr U16 kDuplicate = 0x0100;
 /// The project has no vendor number.
@@ -90,8 +92,8 @@ U16 size_of(std::size_t bytes, bool has_header) {
   return sizeof(U16) + (has_header ? sizeof(U32) : 0) + bytes;
 }
 
-U16 parameters(std::size_t bytes, bool has_header) {
-  return kScheduledPointToPoint | size_of(bytes, has_header);
+U16 parameters(std::size_t bytes, bool has_header, bool multicast = false) {
+  return (multicast ? kScheduledMulticast : kScheduledPointToPoint) | size_of(bytes, has_header);
 }
 
 /// The logical segments that follow any key, and come before any configuration.
@@ -139,7 +141,7 @@ Bytes forward_open(U32 session, const Terms& terms, U16 serial, U32 input_id) {
   return request(session, kForwardOpen,
                  joined(U32{0}, input_id, serial, kVendor, kOriginator, U32{terms.timeout_code},
                         rpi, parameters(terms.output_bytes, terms.has_output_header), rpi,
-                        parameters(terms.input_bytes, terms.has_input_header), kCyclicClass1,
+                        parameters(terms.input_bytes, terms.has_input_header, terms.multicast), kCyclicClass1,
                         static_cast<U8>(terms.path.size() / 2), terms.path));
 }
 
@@ -175,9 +177,14 @@ Reply read_reply(ByteView bytes, U16 serial) {
   while (body.is_sound && !body.rest.empty()) {
     const U16 type = body.next<U16>();
     const ByteView item = body.take(body.next<U16>());
-    // The family and the port come first, with their high bytes first.
-    if (type != kOutputAddressItem || item.size() < 4 || (item[2] | item[3]) == 0) continue;
-    reply.grant.output_port = static_cast<U16>(item[2] << 8U | item[3]);
+    if (item.size() < 8) continue;
+    // The family, the port and the address come first, with their high bytes first.
+    const auto port = static_cast<U16>(item[2] << 8U | item[3]);
+    if (type == kOutputAddressItem && port != 0) reply.grant.output_port = port;
+    if (type != kInputAddressItem) continue;
+    reply.grant.inputs_to = {0, port};
+    for (const U8 byte : item.subspan(4, 4))
+      reply.grant.inputs_to.ip = reply.grant.inputs_to.ip << 8U | byte;
   }
   return reply;
 }

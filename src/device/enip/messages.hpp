@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/address.hpp"
 #include "base/enip_connection.hpp"
 
 namespace vplc::enip {
@@ -25,6 +26,8 @@ struct Grant {
   Duration output_interval{};
   Duration input_interval{};
   std::uint16_t output_port = kIoPort;
+  /// Where its inputs go, if it says.
+  Address inputs_to{};
 };
 
 struct Reply {

@@ -52,6 +52,18 @@ std::shared_ptr<device::Table> Station::make_table(os::Descriptor socket, Instan
   return std::make_shared<device::Table>(device::frames_over(std::move(socket)), key, strays, now);
 }
 
+std::shared_ptr<Ear> Station::ear_for(std::uint32_t adapter, std::uint32_t group, Duration watchdog,
+                                      Instant now) {
+  std::shared_ptr<Ear> ear = ears_[{adapter, group}].lock();
+  if (!ear) {
+    std::erase_if(ears_, [](const auto& each) { return each.second.expired(); });
+    ear = std::make_shared<Ear>(adapter, group, interface_, watchdog, now);
+    ears_[{adapter, group}] = ear;
+  }
+  ear->set_watchdog(watchdog);
+  return ear;
+}
+
 void Station::knock(Instant now) {
   if (!knocker_.is_due(now)) return;
   if (knocker_.take_answer()) return knocker_.knock(ip_, now);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/address.hpp"
+#include "device/enip/ear.hpp"
 #include "device/enip/knock.hpp"
 #include "device/filters.hpp"
 #include "device/table.hpp"
@@ -29,6 +30,7 @@ class Station {
     void close();
     /// While it is open.
     [[nodiscard]] device::Frames& frames() const { return table_->frames(); }
+    [[nodiscard]] Station& station() const { return station_; }
     /// Its adapter sends from there.
     void note_port(std::uint16_t port) const { place_->second = port; }
     /// Draws a moving address here, unless that has been done since `unless_since`.
@@ -51,6 +53,9 @@ class Station {
   /// An address that is one controller's alone has an `interface`. It moves if there is a `route`.
   Station(std::uint32_t ip, std::string interface, const std::optional<net::Route>& route);
 
+  /// All who hear that adapter in that group share one. Throws std::system_error.
+  std::shared_ptr<Ear> ear_for(std::uint32_t adapter, std::uint32_t group, Duration watchdog,
+                               Instant now);
   /// For a host that does not have the moving address: see knock.hpp.
   void knock(Instant now);
   [[nodiscard]] const Knocker& knocker() const { return knocker_; }
@@ -68,6 +73,8 @@ class Station {
   /// That of all users, if there is an `interface_`. Otherwise other threads and processes have the
   /// address too, so each user has a socket that is connected to its adapter.
   std::weak_ptr<device::Table> shared_;
+  /// By adapter and group.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::weak_ptr<Ear>> ears_;
   /// Their adapters, and the ports that those send from.
   std::multimap<std::uint32_t, std::uint16_t> users_;
   /// The latest that a user has had. They are all of one controller, if the address moves.

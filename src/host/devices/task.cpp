@@ -23,6 +23,7 @@ void DeviceTask::await(device::Waits& waits) const {
   steward_.await(waits);
   if (const Instant next = orders.value().next_due(); stepped_at_ < next) waits.until(next);
   knocks_.await(waits);
+  for (const auto& [device, ear] : ears_) waits.until(ear->listen_by());
   if (untested_ != 0) waits.at_leisure(tested_at_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
@@ -44,6 +45,9 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   if (has_news) steward_.take(orders.value(), now);
   if (io_ != orders.value().io) follow_names();
   look_out(waits, now);
+  for (const auto& [device, ear] : ears_) {
+    if (now >= ear->listen_by()) ear->listen(now);
+  }
   steward_.step(waits, now);
   drivers.flush();
   steward_.describe(report_);
@@ -170,14 +174,29 @@ void DeviceTask::tell(const IoMap& io, std::size_t device, const std::string& st
 bool DeviceTask::prepare(std::size_t device, Instant now) {
   const IoMap& io = *orders.value().io;
   const std::optional<Address> address = ways_to(device).in_use(now);
-  std::string obstacle = address ? drivers_->prepare(io, device, *address) : "";
-  if (obstacle.empty() && would_get_no_inputs(device)) obstacle = kClosedPort;
+  std::string obstacle;
+  try {
+    const std::uint32_t group = orders.value().devices[device].group;
+    auto ear = address ? drivers_->prepare(io, device, *address, group, now) : nullptr;
+    if (ear) ear->listen(now);
+    ear ? void(ears_[device] = std::move(ear)) : void(ears_.erase(device));
+    obstacle = why_no_inputs(device);
+  } catch (const std::runtime_error& error) {
+    obstacle = error.what();
+  }
   if (!obstacle.empty()) tell(io, device, "out of reach: " + obstacle);
   return obstacle.empty();
 }
 
-bool DeviceTask::would_get_no_inputs(std::size_t device) const {
-  return has_bit(knocks_.unanswered() & orders.value().knocks_answered, device);
+std::string DeviceTask::why_no_inputs(std::size_t device) const {
+  const replica::PortOrders& wanted = orders.value();
+  const auto ear = ears_.find(device);
+  if (ear != ears_.end() && ear->second->is_deaf() && !has_bit(wanted.served, device)) {
+    return fmt::format(
+        "its multicast inputs do not come here. Let the switches and this host's firewall pass {}",
+        format_ip(wanted.devices[device].group));
+  }
+  return has_bit(knocks_.unanswered() & wanted.knocks_answered, device) ? kClosedPort : "";
 }
 
 void DeviceTask::note_failed_way(std::size_t device, Instant now) {
@@ -186,10 +205,11 @@ void DeviceTask::note_failed_way(std::size_t device, Instant now) {
   const Ways& ways = ways_to(device);
   // A driver gives its own reasons.
   if (ways.has_failed(now) && !has_bit(orders.value().served, device)) {
+    const std::string cause = why_no_inputs(device);
     failed_ways_.set(
         device,
         fmt::format("it does not reach {}/{}, and could not take it over{}", controller_, name,
-                    would_get_no_inputs(device) ? fmt::format(": {}", kClosedPort) : ""));
+                    cause.empty() ? "" : ": " + cause));
   } else if (const std::optional<std::size_t> spare = ways.failed_spare(now)) {
     failed_ways_.set(device,
                      fmt::format("{}/{} does not answer at its spare address {}", controller_, name,
@@ -218,6 +238,7 @@ void DeviceTask::look_out(device::Waits& waits, Instant now) {
 void DeviceTask::begin_test(Instant now) {
   const CouplerSet served = orders.value().served;
   tested_ = 0;
+  std::erase_if(ears_, [&](const auto& ear) { return orders.value().devices[ear.first].group == 0; });
   untested_ = orders.value().tested;
   failed_ways_.clear_if([](std::size_t) { return true; });
   for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);

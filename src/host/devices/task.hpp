@@ -56,8 +56,9 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   Ways& ways_to(std::size_t device);
   /// Whether this host has what it takes to drive the device.
   bool prepare(std::size_t device, Instant now);
-  /// The primary answers knocks at that adapter's moving address, but none of this host's.
-  [[nodiscard]] bool would_get_no_inputs(std::size_t device) const;
+  /// Empty unless this host does not hear that adapter's group, or the primary answers knocks at
+  /// its moving address, but none of this host's.
+  [[nodiscard]] std::string why_no_inputs(std::size_t device) const;
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
   /// Begins it for the next device.
@@ -78,10 +79,11 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// Without these two, a step need not visit the servers.
   bool has_names_ = false;
   bool is_testing_ = false;
-  /// These three are by device.
+  /// These four are by device.
   std::array<plant::NameCheck, kMaxDirectDevices> name_checks_;
   std::array<Ways*, kMaxDirectDevices> ways_{};
   std::map<std::size_t, std::string> told_;
+  std::map<std::size_t, std::shared_ptr<enip::Ear>> ears_;
   Knocks knocks_;
   DeviceTroubles troubles_;
   DeviceTroubles failed_ways_;

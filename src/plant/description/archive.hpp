@@ -37,8 +37,8 @@ void visit_members(Part& part, auto& io) {
     }
     if (enip) io(*enip);
   } else if constexpr (std::is_same_v<Type, EnipConnection>) {
-    auto& [originator, rpi, timeout, path, output_header, input_header] = part;
-    io(originator, rpi, timeout, path, output_header, input_header);
+    auto& [originator, rpi, timeout, path, output_header, input_header, multicast] = part;
+    io(originator, rpi, timeout, path, output_header, input_header, multicast);
   } else if constexpr (std::is_same_v<Type, IoMap>) {
     auto& [couplers, segments, devices, added, removed, settings] =
         part;  // No outline needs those.

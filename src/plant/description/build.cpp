@@ -28,6 +28,7 @@ std::string describe(const DeviceMap& device) {
     text += fmt::format("enip {} {} {} {} {} {};", enip->originator, enip->rpi.count(),
                         enip->timeout_code, enip->path, enip->has_output_header,
                         enip->has_input_header);
+    if (enip->multicast) text += "multicast;";
   }
   return text;
 }

@@ -160,7 +160,7 @@ DeviceMap read_enip(const Value& value, EnipOwner owner, const EdsFiles& files, 
                     AddressBook& addresses) {
   const Table table = value.table({"address", "originator", "rpi", "eds", "connection",
                                    "parameters", "config", "input_assembly", "output_assembly",
-                                   "config_assembly", "input_header", "output_header"});
+                                   "config_assembly", "input_header", "output_header", "multicast"});
   DeviceMap device;
   device.address = addresses.claim_unit(table.require("address"), device.unit);
   const std::optional<Value> file = table.find("eds");
@@ -175,6 +175,12 @@ DeviceMap read_enip(const Value& value, EnipOwner owner, const EdsFiles& files, 
                  .path = path_with_config(value, offer),
                  .has_output_header = offer.outputs.has_header,
                  .has_input_header = offer.inputs.has_header};
+  if (const auto flag = table.find("multicast")) {
+    flag->require_rules(owner.rules, Level::k0_8);
+    device.enip->multicast = flag->boolean();
+    if (device.enip->multicast && device.enip->originator == 0)
+      flag->refuse("'multicast' is for the standbys of an 'originator' that moves: leave it out");
+  }
   read_times(value, table, offer, owner, coupler.watchdog, *device.enip);
   device.poll = device.enip->rpi;
   return device;

@@ -10,6 +10,7 @@ struct EnipOwner {
   Duration period{};
   /// The primary does, and not a field.
   bool is_direct = false;
+  Level rules = kNewestLevel;
 };
 
 /// Reads a coupler's `enip` table. An EDS file gives the coupler its sizes.

@@ -70,8 +70,9 @@ class Area {
 
 class IoReader {
  public:
-  IoReader(const Table& controller, Duration period, const EdsFiles& eds_files)
+  IoReader(const Table& controller, Duration period, Level rules, const EdsFiles& eds_files)
       : eds_files_(eds_files),
+        rules_(rules),
         period_(period),
         shortest_watchdog_((controller.find("device") ? kDirectWatchdogPeriods : kWatchdogPeriods) *
                            period),
@@ -205,7 +206,7 @@ class IoReader {
     if (const auto own = table.find("own_watchdog"))
       own->refuse("an adapter is told its timeout, which follows from 'watchdog': leave this out");
     io_.devices.push_back(
-        read_enip(value, {period_, io_.segments.empty()}, eds_files_, coupler, addresses));
+        read_enip(value, {period_, io_.segments.empty(), rules_}, eds_files_, coupler, addresses));
     io_.devices.back().coupler = io_.couplers.size();
   }
 
@@ -257,6 +258,7 @@ class IoReader {
   }
 
   const EdsFiles& eds_files_;
+  Level rules_;
   Duration period_;
   Duration shortest_watchdog_;
   Duration watchdog_;
@@ -272,7 +274,7 @@ class IoReader {
 
 void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
              AddressBook& addresses) {
-  IoReader reader(table, controller.period, eds_files);
+  IoReader reader(table, controller.period, controller.dialect.rules, eds_files);
   for (const Value& segment : table.list("segment")) reader.read_segment(segment, addresses);
   for (const Value& device : table.list("device")) reader.read_device(device, addresses);
   std::move(reader).finish(controller);

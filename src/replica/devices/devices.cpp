@@ -79,6 +79,7 @@ void Devices::inherit(const Image& image, const ScanFacts& scan) {
   const IoMap& io = context_.spec.io;
   const Duration period = context_.spec.period;
   valid_ = deferred_ = neighbours_ = 0;
+  CouplerSet overheard = 0;
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     // The scan before began no sooner than a period before this was due, and rounded up.
     seen_[number] = {.stale_at = scan.due - period +
@@ -88,6 +89,7 @@ void Devices::inherit(const Image& image, const ScanFacts& scan) {
       seen_[number].stale_at = scan.began + io.couplers[number].watchdog;
     if (image.valid_for(number) > 0) valid_ |= only(number);
     if (image.ledger().devices[number].was_dark != 0) suspected_ |= only(number);
+    if (device::group_in(image.ledger().devices[number].memory) != 0) overheard |= only(number);
   }
   for (const std::size_t silent : Bits(in_use_ & ~valid_)) {
     for (const std::size_t other : Bits(valid_)) {
@@ -96,7 +98,7 @@ void Devices::inherit(const Image& image, const ScanFacts& scan) {
       neighbours_ |= only(other);
     }
   }
-  late_edges_.expect(was_halted_ ? 0 : latching(), scan.previous, scan.began);
+  late_edges_.expect(was_halted_ ? 0 : latching(), overheard, scan.previous, scan.began);
 }
 
 CouplerSet Devices::latching() const {
@@ -455,7 +457,7 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     const DeviceRecord& record = ledger.devices[number];
     Seen& seen = seen_[number];
-    auto& [orders, failures, inherited, way, ip] = orders_.devices[number];
+    auto& [orders, failures, inherited, way, ip, group] = orders_.devices[number];
     if (record.may_be_on != 0) orders_.served |= only(number);
     const bool writes = has_bit(in_use_, number) || record.may_be_on != 0;
     orders.writing = record.is_driven != 0 ? Writing::outputs
@@ -468,6 +470,8 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
     orders.number = scan.cycle;
     failures = seen.failures;
     inherited = record.memory;
+    if (std::exchange(group, device::group_in(inherited)) != device::group_in(inherited))
+      paths.hasten();
     way = record.way;
     ip = record.ip;
     // The program's %Q ends after its last variable. Outputs past that are zero.

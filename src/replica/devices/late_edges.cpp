@@ -11,8 +11,9 @@ void LateEdges::write(wire::Writer& writer, std::size_t device, const EdgeCounts
   for (const std::uint32_t count : edges) writer(static_cast<std::uint8_t>(count));
 }
 
-void LateEdges::expect(const CouplerSet& devices, wire::ScanId inherited, Instant now) {
+void LateEdges::expect(const CouplerSet& devices, const CouplerSet& overheard, wire::ScanId inherited, Instant now) {
   open_ = devices;
+  overheard_ = overheard;
   inherited_ = inherited;
   began_ = now;
   entries_.fill({});
@@ -37,11 +38,15 @@ LateEdges::Share LateEdges::take(std::size_t device, const DeviceReport& report,
                                  Instant now) {
   Share share;
   if (!has_bit(open_, device)) return share;
-  Entry& entry = entries_[device];
-  std::ranges::copy(std::exchange(entry.edges, {}), share.edges.begin());
   const bool is_read = report.readings > 0;
-  share.may_have_lost =
-      entry.read_at == kNever || (is_read ? report.first_read_at : now) - usual > entry.read_at;
+  if (has_bit(overheard_, device)) {
+    share.may_have_lost = is_read && !report.reading.is_seamless;
+  } else {
+    Entry& entry = entries_[device];
+    std::ranges::copy(std::exchange(entry.edges, {}), share.edges.begin());
+    share.may_have_lost =
+        entry.read_at == kNever || (is_read ? report.first_read_at : now) - usual > entry.read_at;
+  }
   if (is_read || share.may_have_lost) open_ &= ~only(device);
   return share;
 }

@@ -25,8 +25,9 @@ class LateEdges {
   /// whose edges it cannot vouch for.
   void write(wire::Writer& writer, std::size_t device, const EdgeCounts& edges, Duration age) const;
 
-  /// This copy begins its first scan, after the `inherited` one.
-  void expect(const CouplerSet& devices, wire::ScanId inherited, Instant now);
+  /// This copy begins its first scan, after the `inherited` one. For a device that is
+  /// `overheard`, its own driver reads those edges again, so the word does not count.
+  void expect(const CouplerSet& devices, const CouplerSet& overheard, wire::ScanId inherited, Instant now);
   void on(const wire::DeviceWord& word);
   /// Once in each later scan. A pause in reading of up to `usual` loses no more than polling does.
   Share take(std::size_t device, const DeviceReport& report, Duration usual, Instant now);
@@ -40,6 +41,7 @@ class LateEdges {
 
   /// The devices whose pause has yet to be judged.
   CouplerSet open_ = 0;
+  CouplerSet overheard_ = 0;
   wire::ScanId inherited_;
   Instant began_;
   std::array<Entry, kMaxDirectDevices> entries_{};

@@ -128,12 +128,28 @@ void DevicePaths::choose_devices(bool is_routine) {
 }
 
 void DevicePaths::ask() {
+  std::array<std::uint8_t, kMaxDirectDevices*(1 + sizeof(std::uint32_t))> room;  // NOLINT(*-init)
+  wire::Writer groups(room);
+  for (const std::uint8_t device : Bits(devices_)) {
+    if (const std::uint32_t group = orders_.devices[device].group) groups(device, group);
+  }
   const std::uint64_t named =
       suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
     context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question,
                                        asked_ & devices_, named | (suspects() & bit(seat)),
-                                       to_prove_, true, port_.paths().answers_knocks});
+                                       to_prove_, true, port_.paths().answers_knocks, groups.written()});
+  }
+}
+
+void DevicePaths::take_groups(ByteView groups) {
+  for (DeviceOrder& order : orders_.devices) order.group = 0;
+  for (wire::Reader reader(groups); reader.more();) {
+    std::uint8_t device = 0;
+    std::uint32_t group = 0;
+    reader(device, group);
+    if (!reader.ok()) return;
+    if (device < orders_.devices.size()) orders_.devices[device].group = group;
   }
 }
 
@@ -141,13 +157,14 @@ void DevicePaths::forget() {
   ticket_ = 0;
   doubted_ = 0;
   better_ = cut_off_ = ousted_ = 0;
-  routine_at_ = Instant::min();
+  hasten();
 }
 
 void DevicePaths::on(const wire::Paths& message) {
   if (message.step != Step::question) return take(message);
   if (question_ && question_->ticket == message.ticket) return answer();
   question_ = message;
+  take_groups(std::exchange(question_->groups, {}));
   answer_ = {context_.spec.seat, message.ticket, Step::so_far};
   prove_at_ = kNever;
   // If that leads to a swap, the controller must not move straight back.

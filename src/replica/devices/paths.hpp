@@ -20,6 +20,8 @@ class DevicePaths {
   [[nodiscard]] CouplerSet doubted() const { return doubted_; }
   /// Those that are silent, and have taken no seat's connection either.
   [[nodiscard]] CouplerSet dark(Instant now);
+  /// The next `look` begins a routine round.
+  void hasten() { routine_at_ = Instant::min(); }
   /// Another copy has been the primary meanwhile.
   void forget();
   void on(const wire::Paths& message);
@@ -46,6 +48,7 @@ class DevicePaths {
   /// For the round that begins.
   void choose_devices(bool is_routine);
   void ask();
+  void take_groups(ByteView groups);
   void insist(Instant now);
   void follow_test(Instant now);
   void answer();

@@ -17,6 +17,8 @@ struct DeviceOrder {
   /// As in DeviceRecord.
   std::uint16_t way = 0;
   std::uint32_t ip = 0;
+  /// Unless 0, a seat that does not drive the device listens to it in this multicast group.
+  std::uint32_t group = 0;
 };
 
 struct PortOrders {
