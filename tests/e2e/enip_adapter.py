@@ -6,7 +6,7 @@ itself, to know which machine sent them. SIGUSR1 has the first adapter send five
 
 $ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
 sends inputs a fifth late, and "port-2222" sends them from that port. With "runs-once" its status
-says "run" in only one answer, which it logs. With "multicast" it can send its inputs to a group, and
+says "run" in only one answer, which it logs, and with "mute" in none. With "multicast" it can send its inputs to a group, and
 SIGURG then sets their top bit for two packets.
 """
 
@@ -35,7 +35,7 @@ class Adapter:
     def __init__(self, ip):
         self.ip, self.owner, self.last, self.count = ip, None, None, 0
         self.port, self.sender = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
-        self.jam_in_scan, self.is_mute, self.group, self.pulse = None, False, None, 0
+        self.jam_in_scan, self.is_mute, self.group, self.pulse = None, "mute" in QUIRKS, None, 0
         self.port.bind((ip, 2222))
         self.sender.bind((ip, 0))
         if "port-2222" in QUIRKS:

@@ -100,6 +100,8 @@ void Driver::work(device::Waits& waits, Instant now) {
   if (!link_) return;
   if (now >= link_->fails_at) {
     if (link_->knows_input_number) proof_.note_silence(silent_since_, now);
+    if (proof_.is_on_trial())
+      throw std::runtime_error("it was left to time out, to see whether it gets outputs");
     throw std::runtime_error(link_->knows_input_number
                                  ? "its inputs have stopped"
                              : link_->ear ? "it takes the connection, but its multicast inputs do not come here"
@@ -184,7 +186,7 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
           std::max(watchdog_, kPatienceForFirstInputs), delay, now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
   reading_.is_reopened = true;
-  if (!safe_.empty()) proof_.begin(first_timeout(), now);
+  if (!safe_.empty()) proof_.begin(first_timeout(), granted_timeout(), now);
 }
 
 Duration Driver::first_timeout() const {

@@ -19,11 +19,17 @@ constexpr Duration kLeastBetweenQuestions = 2ms;
 constexpr int kQuestionsPerDoubling = 4;
 /// A status that has not turned by then is worth an alarm.
 constexpr Duration kUsualDelay = 1s;
+constexpr Duration kTrialAfter = 250ms;
+/// With a longer timeout, a trial would gain little and end too near the first timeout.
+constexpr Duration kLongestTrial = 2500ms;
 
 }  // namespace
 
-void Proof::begin(Duration first_timeout, Instant now) {
-  const bool is_starved = standing_ == Standing::starved && now - kQuickestReturn <= timed_out_at_;
+void Proof::begin(Duration first_timeout, Duration timeout, Instant now) {
+  const bool is_back_at_once = now - kQuickestReturn <= timed_out_at_;
+  if (std::exchange(has_passed_trial_, false) && is_back_at_once)
+    return inherit(true, first_timeout, now);
+  const bool is_starved = standing_ == Standing::starved && is_back_at_once;
   // A status that never turns may keep an adapter out at the start, but not after every trip.
   const bool awaits_status = !has_connected_ || tells_;
   // A successor has yet to learn whether it turns.
@@ -32,6 +38,7 @@ void Proof::begin(Duration first_timeout, Instant now) {
   if (awaits_status) standing_ = Standing::denied;
   if (is_starved) standing_ = Standing::starved;
   starves_from_ = now + first_timeout * 3 / 4;
+  if (!tells_ && timeout <= kLongestTrial) trial_timeout_ = timeout;
   inquires_ = is_first_question_ = asks;
   if (asks) ask_at_ = now;
 }
@@ -48,24 +55,28 @@ void Proof::inherit(bool is_proven, Duration first_timeout, Instant now) {
 void Proof::note_silence(Instant since, Instant now) {
   if (standing_ != Standing::proven && starves_from_ <= since && since < proven_at_)
     standing_ = Standing::starved;
+  has_passed_trial_ = is_on_trial() && trial_passes_from_ <= since;
   timed_out_at_ = now;
 }
 
 void Proof::end() {
   inquires_ = is_first_question_ = false;
-  ask_at_ = give_up_at_ = kNever;
+  ask_at_ = give_up_at_ = trial_ends_at_ = kNever;
+  trial_timeout_ = {};
   connection_.reset();
 }
 
 void Proof::note_packet(bool drives, Instant now) {
   // A deploy has put it in service while it was only read.
   if (drives && keeps_out()) standing_ = Standing::unproven;
+  last_packet_at_ = now;
   if (first_packet_at_ != kNever) return;
   first_packet_at_ = now;
   if (inquires_) ask_at_ = now + kLeastBetweenQuestions;
 }
 
 bool Proof::note_inputs(Instant after) {
+  if (after >= trial_ends_at_) trial_ends_at_ = kNever;
   if (after < proven_at_) return false;
   standing_ = Standing::proven;
   end();
@@ -79,6 +90,11 @@ void Proof::await(device::Waits& waits) const {
 }
 
 void Proof::step(device::Waits& waits, Instant now) try {
+  if (standing_ == Standing::denied && trial_timeout_ != Duration() &&
+      now - kTrialAfter >= first_packet_at_) {
+    trial_passes_from_ = last_packet_at_ + trial_timeout_ * 3 / 4;
+    trial_ends_at_ = last_packet_at_ + std::exchange(trial_timeout_, {}) * 3 / 2;
+  }
   if (now >= ask_at_ || give_up_at_ != kNever) ask(waits, now);
 } catch (const std::system_error&) {
   take(std::nullopt, now);

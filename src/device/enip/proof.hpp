@@ -1,6 +1,6 @@
 // Nothing acknowledges outputs, and a new connection lasts 10 s without any. So the first to arrive
 // must show in another way: the adapter's status turns to "run", or the connection outlasts that
-// time. See journal/evidence-from-devices.md.
+// time, or it ends much sooner when the packets stop. See journal/evidence-from-devices.md.
 #pragma once
 
 #include <optional>
@@ -15,8 +15,8 @@ class Proof {
  public:
   Proof(device::Filters& filters, Address adapter) : filters_(filters), adapter_(adapter) {}
 
-  /// For a new connection, which would last so long with no packet.
-  void begin(Duration first_timeout, Instant now);
+  /// For a new connection, which would last so long with no packet, and for `timeout` after one.
+  void begin(Duration first_timeout, Duration timeout, Instant now);
   /// For another host's, whose adapter is in service.
   void inherit(bool is_proven, Duration first_timeout, Instant now);
   /// For another host's that cannot be carried on. The next follows a trip, and not a start.
@@ -25,8 +25,10 @@ class Proof {
   /// The connection has ended.
   void end();
 
-  /// The first packet waits for the status that the adapter has without any.
-  [[nodiscard]] bool holds_packets() const { return is_first_question_; }
+  /// The first packet waits for the status that the adapter has without any, and a trial has none.
+  [[nodiscard]] bool holds_packets() const { return is_first_question_ || is_on_trial(); }
+  /// The connection is being left to time out.
+  [[nodiscard]] bool is_on_trial() const { return trial_ends_at_ != kNever; }
   /// A packet has left in run mode. It `drives` if it had the program's outputs.
   void note_packet(bool drives, Instant now);
   /// Whether inputs that came after that time show that the connection has had a packet.
@@ -62,6 +64,8 @@ class Proof {
   /// Its status has turned to "run" before.
   bool tells_ = false;
   Instant timed_out_at_ = kNever;
+  /// That was in a trial, and when it would be for one that has had a packet.
+  bool has_passed_trial_ = false;
 
   // The rest is of the present connection.
   Duration time_to_prove_{};
@@ -69,6 +73,12 @@ class Proof {
   /// If it falls silent from then until it is proven, it may have had no packet.
   Instant starves_from_ = kNever;
   Instant first_packet_at_ = kNever;
+  Instant last_packet_at_;
+  /// 0 once it has had its trial, or if it is to have none.
+  Duration trial_timeout_{};
+  /// It passes if it falls silent between these two.
+  Instant trial_passes_from_ = kNever;
+  Instant trial_ends_at_ = kNever;
   bool inquires_ = false;
   bool is_first_question_ = false;
   Instant ask_at_ = kNever;

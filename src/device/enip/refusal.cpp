@@ -20,7 +20,7 @@ constexpr auto kCauses = std::to_array<Cause>({
     {{0x103, 0x108, 0x11C, 0x11D, 0x11E, 0x08}, "it offers no cyclic class 1 connection like this"},
     {{0x11F, 0x120}, "it offers no connection of a fixed size"},
     {{0x121, 0x122}, "it offers no connection of scheduled priority"},
-    {{0x123, 0x124}, "it offers no unicast connection"},
+    {{0x123, 0x124}, "it offers no unicast connection, or with 'multicast' no multicast inputs"},
     {{0x109}, "'inputs' or 'outputs' is not the size of its assembly"},
     {{0x127}, "'outputs' is not the size of its output assembly"},
     {{0x128}, "'inputs' is not the size of its input assembly"},

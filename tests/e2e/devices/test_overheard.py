@@ -4,7 +4,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from adapter_line import ASSEMBLIES, PROGRAM, adapter_table
-from devices.test_firewall import Firewall
+from devices import test_firewall
 from stock_line import HOSTS, StockLine, disorder_in
 
 COUNTING = PROGRAM.replace("VAR_TEMP", """
@@ -16,7 +16,7 @@ VAR_TEMP""").replace("END_PROGRAM", """
 END_PROGRAM""")
 
 
-class Overheard(Firewall):
+class Overheard(test_firewall.Firewall):
     quirks = "multicast"
     period_ms = 100
     watchdog_ms = 3000

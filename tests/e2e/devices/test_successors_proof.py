@@ -1,6 +1,8 @@
 """What a successor makes of an adapter's status, when it has to open a connection."""
 
 from adapter_line import AdapterLine
+from devices import test_firewall
+from stock_line import HOSTS
 
 
 class Successor(AdapterLine):
@@ -33,3 +35,23 @@ class OwnAddresses(Successor):
         with self.dead(victim):
             self.wait_for_a_successor(victim)
             self.assertNotIn("seems to get no outputs", self.last_words(1_000_000))
+
+
+class Mute(test_firewall.Firewall):
+    quirks = "mute"
+    watchdog_ms = 1000
+
+    def start_devices(self):
+        for host in HOSTS:
+            self.filter(host, "output", test_firewall.NoOutputs.lost)
+        super().start_devices()
+
+    def wait_until_whole(self):
+        test_firewall.NoOutputsFromTheStart.wait_until_whole(self)
+
+    def test_a_timeout_proves_the_outputs_of_only_the_adapter_that_gets_them(self):
+        self.wait_for(lambda: self.status_of("line").get("silent_couplers") == ["valves"],
+                      "the motor alone")
+        times = {event["event"]: event["time"] for event in reversed(self.motor_events())}
+        self.assertLess(times["timed out"], times["opened"] + 10)
+        self.assertNotIn("timed out", [event["event"] for event in self.valves_events()])
