@@ -86,8 +86,10 @@ class UdpFrames final : public Frames {
       names[each] = name_of(address_of(batch[each].peer));
       contents[each] = batch[each].bytes;
     }
-    return Perishable(std::span(contents).first(batch.size()), deadline)
-        .send(socket_, names.data());
+    const std::uint64_t sent =
+        Perishable(std::span(contents).first(batch.size()), deadline).send(socket_, names.data());
+    Perishable::rest();
+    return sent;
   }
 
  private:

@@ -27,7 +27,9 @@ void deal_leisure(std::vector<Turn>& turns, Leisure& leisure, Waits& waits) {
   const Instant next = leisure.next(first->awaited.leisure_since(), waits.due(), now);
   waits.until(next);
   if (next > now) return;
-  leisure.take(now);
+  std::size_t devices = 0;
+  for (const Turn& turn : turns) devices += turn.task->devices();
+  leisure.take(devices, now);
   first->is_taken = first->has_leisure = true;
 }
 

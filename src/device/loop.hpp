@@ -20,6 +20,7 @@ class Loop {
     /// Whether it wants a step though nothing that it awaits has come. One that shares a
     /// connection with another task always does.
     virtual bool take_turn() { return true; }
+    [[nodiscard]] virtual std::size_t devices() const { return 1; }
     virtual void await(Waits& waits) const = 0;
     /// False once it has ended, and has destroyed its drivers.
     virtual bool step(Drivers& drivers, Waits& waits, Instant now) = 0;

@@ -41,6 +41,11 @@ Perishable::Perishable(std::span<const ByteView> batch, Instant deadline)
   if (os::now() >= deadline) state_.empty();
 }
 
+void Perishable::rest() {
+  OfThread& state = of_this_thread();
+  if (std::exchange(state.armed, kNever) != kNever) state.alarm.set(kNever);
+}
+
 ssize_t Perishable::send(const os::Descriptor& socket) const {
   const msghdr message{.msg_iov = state_.contents.data(), .msg_iovlen = 1};
   return sendmsg(socket.get(), &message, MSG_NOSIGNAL);

@@ -28,6 +28,9 @@ class Perishable {
   /// With a peer for each datagram. Gives a bit for each that was sent with its bytes.
   [[nodiscard]] std::uint64_t send(const os::Descriptor& socket, const sockaddr_in* peers) const;
 
+  /// Spares the thread the signal, which would wake it, if it has no more to send for now.
+  static void rest();
+
  private:
   struct OfThread;
   static OfThread& of_this_thread();

@@ -17,14 +17,18 @@ TEST(Leisure, ComesOnlyInAGapUnlessThereIsNone) {
   EXPECT_EQ(leisure.next(kNow - Leisure::kLongestWait, kNow, kNow), kNow);
 }
 
-TEST(Leisure, ComesAtABoundedRateAfterABurst) {
+int turns_within(Duration time, std::size_t devices) {
   Leisure leisure;
   int count = 0;
-  for (Instant now = kNow; (now = leisure.next(kNow, kNever, now)) < kNow + 1s; ++count) {
-    EXPECT_EQ(now == kNow, count < Leisure::kBurst);
-    leisure.take(now);
-  }
-  EXPECT_NEAR(count, Leisure::kBurst + 1s / Leisure::kEvery, 1);
+  for (Instant now = kNow; (now = leisure.next(kNow, kNever, now)) <= kNow + time; ++count)
+    leisure.take(devices, now);
+  return count;
+}
+
+TEST(Leisure, ComesAtARateThatFollowsTheDevicesAfterABurst) {
+  EXPECT_EQ(turns_within(0s, 2), 65);
+  EXPECT_EQ(turns_within(1s, 2), 165);
+  EXPECT_EQ(turns_within(1s, 1000) - turns_within(0s, 1000), 2000);
 }
 
 }  // namespace

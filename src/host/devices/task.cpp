@@ -114,8 +114,8 @@ void DeviceTask::judge_silences(Instant looked_at) {
       // A successor's outputs would overtake that request.
       since = looked_at;
     }
-    // Inputs that are not even due yet are worth no wake-up.
-    if (!steward_.paces(device) || since <= looked_at)
+    // Among many adapters one is always a little late, and it is read again within a period.
+    if (!steward_.paces(device))
       silence_judged_at_ = std::min(silence_judged_at_, since + orders.value().least_silence());
     since = kNever;
   }

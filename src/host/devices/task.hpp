@@ -20,6 +20,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
       : controller_(std::move(controller)), loopback_(loopback) {}
 
   bool take_turn() override { return is_rung && is_rung.exchange(false); }
+  [[nodiscard]] std::size_t devices() const override { return orders.value().devices.size(); }
   void await(device::Waits& waits) const override;
   bool step(device::Drivers& drivers, device::Waits& waits, Instant now) override;
 

@@ -11,6 +11,8 @@ constexpr Duration kLongestTest = 300ms;
 /// By the number of urgent rounds, the silence that begins another, in fifths of a period. All but
 /// the last are in time for a pause of three periods. That one spares a device which is just slow.
 constexpr std::array kSilences{1, 2, 4, 4, 4, 4, 4, 4, 12};
+/// A controller's adapters count their rounds together, since a stall silences them all.
+constexpr std::array kSilencesOfAdapters{1, 2, 4, 8, 12};
 /// A swap that began later would not save a device with the default `watchdog`.
 constexpr int kUrgentPeriods = 3;
 constexpr int kQuestionsPerPeriod = 16;
@@ -71,21 +73,29 @@ CouplerSet DevicePaths::dark(Instant now) {
   return devices;
 }
 
+bool DevicePaths::has_news(const CouplerSet& silent, Instant now) {
+  const bool are_one = orders_.has_only_adapters;
+  const auto silences = are_one ? std::span<const int>(kSilencesOfAdapters) : kSilences;
+  bool is_urgent = false;
+  for (const std::size_t device : Bits(silent)) {
+    std::uint8_t& rounds = urgent_rounds_[are_one ? 0 : device];
+    if (port_.paths().silent_since[device] > now - orders_.least_silence() * silences[rounds])
+      continue;
+    is_urgent = true;
+    rounds = std::min<std::size_t>(rounds + 1, silences.size() - 1);
+    if (are_one) break;
+  }
+  return is_urgent;
+}
+
 void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Instant now) {
   valid_ = valid;
   devices_ = devices;
   is_lame_ = false;
-  const Duration least = orders_.least_silence();
-  const CouplerSet silent = silent_for(least, now);
+  const CouplerSet silent = silent_for(orders_.least_silence(), now);
   doubted_ &= silent;
   if (doubted_ != 0 || better_ != 0) judge();
-  bool is_urgent = false;
-  for (const std::size_t device : Bits(silent & ~doubted_)) {
-    std::uint8_t& rounds = urgent_rounds_[device];
-    if (port_.paths().silent_since[device] > now - least * kSilences[rounds]) continue;
-    is_urgent = true;
-    rounds = std::min<std::size_t>(rounds + 1, kSilences.size() - 1);
-  }
+  const bool is_urgent = has_news(silent & ~doubted_, now);
   const bool is_routine = now >= routine_at_;
   if (is_routine) {
     routine_at_ = now + kRoutine;

@@ -45,6 +45,8 @@ class DevicePaths {
   [[nodiscard]] CouplerSet reached();
   /// Those that have owed an answer for so long.
   [[nodiscard]] CouplerSet silent_for(Duration time, Instant now);
+  /// Whether any of those has been silent for long enough to begin an urgent round.
+  bool has_news(const CouplerSet& silent, Instant now);
   /// For the round that begins.
   void choose_devices(bool is_routine);
   void ask();
