@@ -21,8 +21,8 @@ struct EnipConnection {
   /// Whether 32 bits for run or idle come before the data.
   bool has_output_header = true;
   bool has_input_header = false;
-  /// Its inputs go to a group that every host hears, so no takeover loses a latched pulse. It is off
-  /// unless stated, since a switch that snoops IGMP with no querier drops a group after some
+  /// Its inputs go to a group that every host hears, so no takeover loses a latched pulse. It is
+  /// off unless stated, since a switch that snoops IGMP with no querier drops a group after some
   /// minutes. Turn it on for a `latch`, if the network is set up for it. See
   /// journal/overheard-inputs.md.
   bool multicast = false;

@@ -102,10 +102,10 @@ void Driver::work(device::Waits& waits, Instant now) {
     if (link_->knows_input_number) proof_.note_silence(silent_since_, now);
     if (proof_.is_on_trial())
       throw std::runtime_error("it was left to time out, to see whether it gets outputs");
-    throw std::runtime_error(link_->knows_input_number
-                                 ? "its inputs have stopped"
-                             : link_->ear ? "it takes the connection, but its multicast inputs do not come here"
-                                 : "it takes the connection, but no inputs come to UDP port 2222");
+    throw std::runtime_error(
+        link_->knows_input_number ? "its inputs have stopped"
+        : link_->ear ? "it takes the connection, but its multicast inputs do not come here"
+                     : "it takes the connection, but no inputs come to UDP port 2222");
   }
   proof_.step(waits, now);
   if (now >= link_->announce_at) {
@@ -181,7 +181,8 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
         fmt::format("it grants outputs every {} and inputs every {}: change 'rpi'",
                     format_duration(output_interval), format_duration(input_interval)));
   }
-  link_up({terms_.multicast ? inputs_to.ip : station_->ip(), output_id, input_id, static_cast<std::uint32_t>(input_interval / 1us),
+  link_up({terms_.multicast ? inputs_to.ip : station_->ip(), output_id, input_id,
+           static_cast<std::uint32_t>(input_interval / 1us),
            static_cast<std::uint32_t>(output_interval / 1us), port},
           std::max(watchdog_, kPatienceForFirstInputs), delay, now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;

@@ -141,8 +141,8 @@ Bytes forward_open(U32 session, const Terms& terms, U16 serial, U32 input_id) {
   return request(session, kForwardOpen,
                  joined(U32{0}, input_id, serial, kVendor, kOriginator, U32{terms.timeout_code},
                         rpi, parameters(terms.output_bytes, terms.has_output_header), rpi,
-                        parameters(terms.input_bytes, terms.has_input_header, terms.multicast), kCyclicClass1,
-                        static_cast<U8>(terms.path.size() / 2), terms.path));
+                        parameters(terms.input_bytes, terms.has_input_header, terms.multicast),
+                        kCyclicClass1, static_cast<U8>(terms.path.size() / 2), terms.path));
 }
 
 Bytes forward_close(U32 session, const Terms& terms, U16 serial) {

@@ -206,10 +206,8 @@ void DeviceTask::note_failed_way(std::size_t device, Instant now) {
   // A driver gives its own reasons.
   if (ways.has_failed(now) && !has_bit(orders.value().served, device)) {
     const std::string cause = why_no_inputs(device);
-    failed_ways_.set(
-        device,
-        fmt::format("it does not reach {}/{}, and could not take it over{}", controller_, name,
-                    cause.empty() ? "" : ": " + cause));
+    failed_ways_.set(device, fmt::format("it does not reach {}/{}, and could not take it over{}",
+                                         controller_, name, cause.empty() ? "" : ": " + cause));
   } else if (const std::optional<std::size_t> spare = ways.failed_spare(now)) {
     failed_ways_.set(device,
                      fmt::format("{}/{} does not answer at its spare address {}", controller_, name,
@@ -238,7 +236,8 @@ void DeviceTask::look_out(device::Waits& waits, Instant now) {
 void DeviceTask::begin_test(Instant now) {
   const CouplerSet served = orders.value().served;
   tested_ = 0;
-  std::erase_if(ears_, [&](const auto& ear) { return orders.value().devices[ear.first].group == 0; });
+  std::erase_if(ears_,
+                [&](const auto& ear) { return orders.value().devices[ear.first].group == 0; });
   untested_ = orders.value().tested;
   failed_ways_.clear_if([](std::size_t) { return true; });
   for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);

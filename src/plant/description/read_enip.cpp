@@ -158,9 +158,10 @@ std::uint32_t read_originator(const Value& where, const Table& table, const Name
 
 DeviceMap read_enip(const Value& value, EnipOwner owner, const EdsFiles& files, CouplerMap& coupler,
                     AddressBook& addresses) {
-  const Table table = value.table({"address", "originator", "rpi", "eds", "connection",
-                                   "parameters", "config", "input_assembly", "output_assembly",
-                                   "config_assembly", "input_header", "output_header", "multicast"});
+  const Table table =
+      value.table({"address", "originator", "rpi", "eds", "connection", "parameters", "config",
+                   "input_assembly", "output_assembly", "config_assembly", "input_header",
+                   "output_header", "multicast"});
   DeviceMap device;
   device.address = addresses.claim_unit(table.require("address"), device.unit);
   const std::optional<Value> file = table.find("eds");

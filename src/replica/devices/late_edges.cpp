@@ -11,7 +11,8 @@ void LateEdges::write(wire::Writer& writer, std::size_t device, const EdgeCounts
   for (const std::uint32_t count : edges) writer(static_cast<std::uint8_t>(count));
 }
 
-void LateEdges::expect(const CouplerSet& devices, const CouplerSet& overheard, wire::ScanId inherited, Instant now) {
+void LateEdges::expect(const CouplerSet& devices, const CouplerSet& overheard,
+                       wire::ScanId inherited, Instant now) {
   open_ = devices;
   overheard_ = overheard;
   inherited_ = inherited;

@@ -27,7 +27,8 @@ class LateEdges {
 
   /// This copy begins its first scan, after the `inherited` one. For a device that is
   /// `overheard`, its own driver reads those edges again, so the word does not count.
-  void expect(const CouplerSet& devices, const CouplerSet& overheard, wire::ScanId inherited, Instant now);
+  void expect(const CouplerSet& devices, const CouplerSet& overheard, wire::ScanId inherited,
+              Instant now);
   void on(const wire::DeviceWord& word);
   /// Once in each later scan. A pause in reading of up to `usual` loses no more than polling does.
   Share take(std::size_t device, const DeviceReport& report, Duration usual, Instant now);

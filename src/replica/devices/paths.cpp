@@ -146,9 +146,10 @@ void DevicePaths::ask() {
   const std::uint64_t named =
       suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
-    context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question,
-                                       asked_ & devices_, named | (suspects() & bit(seat)),
-                                       to_prove_, true, port_.paths().answers_knocks, groups.written()});
+    context_.to_seat(seat,
+                     wire::Paths{context_.spec.seat, ticket_, Step::question, asked_ & devices_,
+                                 named | (suspects() & bit(seat)), to_prove_, true,
+                                 port_.paths().answers_knocks, groups.written()});
   }
 }
 
