@@ -6,4 +6,4 @@
 - **Cause.** Any status but "run" [keeps an adapter out](../evidence-from-devices.md#an-adapters-outputs) until its connection has outlived the first timeout. Only a primary that has had it in service, or has inherited its connection, knows better.
 - **Fix.** With `originator = "host"` each takeover took 15.9 s where 0.7.0 took 3.5 s, and that is mended. For the rest, an extended status of 0 could count as not given. But OpENer has that status until its first packet, so a program would again run for 10 s on one that gets no outputs. A key could state that an adapter has no such status.
   Neither was needed: an adapter waits 10 s only for its first packet. So the driver now stops sending after 250 ms, and an adapter that times out as soon as one that has had a packet is proven. With a long timeout the two cannot be told apart in time, and nothing would be gained.
-- **Test.** `test_successors_proof.py` has the mended cases. The rest has none, since it would wait for 12.5 s to show a chosen delay.
+- **Test.** None, since it would wait for 12.5 s to show a chosen delay. `test_successors_proof.py` has the mended cases.

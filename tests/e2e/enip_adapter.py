@@ -6,8 +6,8 @@ itself, to know which machine sent them. SIGUSR1 has the first adapter send five
 
 $ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
 sends inputs a fifth late, and "port-2222" sends them from that port. With "runs-once" its status
-says "run" in only one answer, which it logs, and with "mute" in none. With "multicast" it can send its inputs to a group, and
-SIGURG then sets their top bit for two packets.
+says "run" in only one answer, which it logs, and with "mute" in none. With "multicast" it
+can send its inputs to a group, and SIGURG then sets their top bit for two packets.
 """
 
 import asyncio
