@@ -1,6 +1,7 @@
 #include "net/moving_address.hpp"
 
 #include <linux/fib_rules.h>
+#include <linux/filter.h>
 #include <net/ethernet.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -85,6 +86,13 @@ MovingAddress::MovingAddress(std::uint32_t ip, const Route& route) : ip_(ip) {
   socket_ =
       os::Descriptor(os::checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                  "a socket for ARP, which needs CAP_NET_RAW"));
+  // A host has one of these for each controller, and each would get a copy of all ARP.
+  std::array<sock_filter, 4> only_own{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(Arp, target_ip)),
+                                       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ip, 0, 1),
+                                       BPF_STMT(BPF_RET | BPF_K, sizeof(Arp)),
+                                       BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog filter{only_own.size(), only_own.data()};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
   const sockaddr_ll link{AF_PACKET, htons(ETH_P_ARP), route.interface_index};
   os::checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link), sizeof link), "ARP");
 }

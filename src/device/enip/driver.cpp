@@ -204,6 +204,7 @@ void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, In
   link_ =
       Link{legacy, now, now + patience, now, now, Lag(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
+  link_->contested_until = now + watchdog_;
   reading_.is_seamless = false;
   silent_since_ = now + legacy.input_interval_us * 1us;
   if (is_multicast({legacy.consumer}))
@@ -258,7 +259,9 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   link_->input_number = inputs.number;
   link_->knows_input_number = true;
   silent_since_ = came_at + interval;
-  link_->announce_at = silent_since_ + std::max(interval, terms_.rpi);
+  // An announcement goes to the whole network, so one for each stall would be a storm.
+  const Duration patience = now < link_->contested_until ? Duration() : watchdog_ / 3;
+  link_->announce_at = silent_since_ + std::max({interval, terms_.rpi, patience});
   if (inputs.is_idle && link_->has_had_inputs)
     throw std::runtime_error("its inputs have gone idle");
   link_->fails_at = now + watchdog_;

@@ -63,6 +63,8 @@ class Driver final : public device::Driver, device::Row {
     /// The next packet's turn. New values may take it early.
     Instant send_at;
     Lag lag;
+    /// Until then, another host may still draw the address away.
+    Instant contested_until{};
     /// The Orders::number of its last packet.
     std::uint64_t sent_in = 0;
     /// If its inputs go to a group. It has had the packets up to that one.

@@ -227,6 +227,8 @@ void Ethernet::connect(const Cable& cable) const {
     tools_.run("tc", limit_speed(cable.card, cable.bits_per_second) +
                          fmt::format("qdisc add dev {} parent 1:1 pfifo_fast\n", cable.card));
   }
+  // Or each packet's sender is looked for among thousands of addresses.
+  if (!cable.segment_ips.empty()) tune_network("ipv4/conf/all/accept_local", 1);
   std::string script =
       fmt::format("address add {}/{} dev {}\n", format_ip(cable.ip), subnet_bits(), cable.card);
   for (const std::uint32_t ip : cable.segment_ips) {

@@ -26,6 +26,8 @@ constexpr Duration kBetweenTestsOfProof = 15ms;
 /// An urgent round tests so many silent adapters, and as many others. If it tested all, every stall
 /// would bring a storm of connections, and that the next stall. See journal/stock-plant.md.
 constexpr std::size_t kSample = 2;
+/// Once every seat has tried all adapters, so many routine rounds share them.
+constexpr std::size_t kRoutinesForAll = 4;
 
 /// At most so many of them, from the number `first` on and round.
 CouplerSet some_of(const CouplerSet& devices, std::size_t count, std::size_t first) {
@@ -90,7 +92,7 @@ bool DevicePaths::has_news(const CouplerSet& silent, Instant now) {
 
 void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Instant now) {
   valid_ = valid;
-  devices_ = devices;
+  if (std::exchange(devices_, devices) != devices) tried_ = 0;
   is_lame_ = false;
   const CouplerSet silent = silent_for(orders_.least_silence(), now);
   doubted_ &= silent;
@@ -124,13 +126,30 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   ask();
 }
 
+CouplerSet DevicePaths::choose_for_routine() {
+  // A seat that is back after a silence may have lost all that it knew.
+  tried_ &= answered_;
+  if (std::exchange(answered_, 0) != tried_ || tried_ == 0) return devices_;
+  const std::size_t count = std::max(2 * kSample, (count_bits(devices_) - 1) / kRoutinesForAll + 1);
+  if ((devices_ & due_) == 0) due_ = devices_;
+  CouplerSet some = some_of(devices_ & due_, count, 0);
+  due_ &= ~some;
+  // Those that were last tested longest ago.
+  some |= some_of(devices_ & ~some, count - count_bits(some), 0);
+  for (const std::size_t device : Bits(devices_)) {
+    if (orders_.devices[device].group != 0) some |= only(device);
+  }
+  return some;
+}
+
 void DevicePaths::choose_devices(bool is_routine) {
   const std::size_t first = ticket_ % std::max<std::size_t>(width_of(devices_), 1);
-  asked_ = devices_ | doubted_;
   // Each Modbus device may have a second address to change to, or a reboot to rule out.
-  if (!is_routine && orders_.has_only_adapters) {
-    asked_ = some_of(doubted_, kSample, first) | some_of(devices_ & ~doubted_, kSample, first) |
-             (missed_ & devices_);
+  if (!orders_.has_only_adapters) {
+    asked_ = devices_ | doubted_;
+  } else {
+    asked_ = is_routine ? choose_for_routine() : some_of(devices_ & ~doubted_, kSample, first);
+    asked_ |= some_of(doubted_, kSample, first) | (missed_ & devices_);
   }
   const CouplerSet sound = asked_ & devices_ & ~doubted_;
   to_prove_ = some_of(sound, kMostProofsOfATest, first) | (missed_ & sound);
@@ -167,7 +186,7 @@ void DevicePaths::take_groups(ByteView groups) {
 void DevicePaths::forget() {
   ticket_ = 0;
   doubted_ = 0;
-  better_ = cut_off_ = ousted_ = 0;
+  better_ = cut_off_ = ousted_ = tried_ = 0;
   hasten();
 }
 
@@ -245,7 +264,9 @@ void DevicePaths::take(const wire::Paths& answer) {
     orders_.vouched |= news;
     port_.order(orders_);
   }
+  answered_ |= bit(answer.seat);
   if (answer.step != Step::so_far) {
+    if ((devices_ & ~asked_) == 0) tried_ |= bit(answer.seat);
     concluded_ |= bit(answer.seat);
     missed_ |= asked_ & devices_ & ~answer.devices & ~doubted_;
   }

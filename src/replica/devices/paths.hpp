@@ -47,7 +47,8 @@ class DevicePaths {
   [[nodiscard]] CouplerSet silent_for(Duration time, Instant now);
   /// Whether any of those has been silent for long enough to begin an urgent round.
   bool has_news(const CouplerSet& silent, Instant now);
-  /// For the round that begins.
+  /// These two are for the round that begins.
+  CouplerSet choose_for_routine();
   void choose_devices(bool is_routine);
   void ask();
   void take_groups(ByteView groups);
@@ -71,6 +72,12 @@ class DevicePaths {
   CouplerSet to_prove_ = 0;
   /// Sound ones that some seat has not reached since the last routine round began.
   CouplerSet missed_ = 0;
+  /// Those that wait for their turn in a routine round.
+  CouplerSet due_ = 0;
+  /// The seats that have tried all devices, and those that have answered since the last routine
+  /// round began.
+  std::uint64_t tried_ = 0;
+  std::uint64_t answered_ = 0;
   /// By device, when the last round began in which any seat has reached it.
   std::array<Instant, kMaxDirectDevices> reached_at_{};
   std::uint32_t ticket_ = 0;
