@@ -14,7 +14,7 @@ inline double messages_per_second(const DeviceMap& device, Duration period) {
          to_ms(device.poll > Duration() ? std::min(period, device.poll) : period);
 }
 
-inline constexpr double kSecondsPerAdapterPacket = 12e-6;
+inline constexpr double kSecondsPerAdapterPacket = 15e-6;
 inline constexpr double kSecondsPerStockRequest = 17e-6;
 
 /// In cores.

@@ -27,10 +27,10 @@ using namespace std::chrono_literals;
 /// Above the hosts, since real devices share no CPU with them.
 constexpr int kPriority = 70;
 /// journal/device-simulator.md has the measurements.
-constexpr double kSecondsPerAdapterExchange = 9e-6;
+constexpr double kSecondsPerAdapterExchange = 6e-6;
 constexpr double kSecondsPerModbusRequest = 10e-6;
-/// With a virtual switch a thread has twice the work, and it must catch up after a stall.
-constexpr double kLoadOfThread = 0.15;
+/// With a virtual switch a thread has three times the work, and it must catch up after a stall.
+constexpr double kLoadOfThread = 0.12;
 constexpr Duration kLookEvery = 10ms;
 /// A thread's ring has room for about two seconds, at this size for each core of its load.
 constexpr double kRingBytesPerCore = 128 << 20;
