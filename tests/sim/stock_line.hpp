@@ -111,7 +111,7 @@ class Line {
     const auto is_whole = [&] {
       const replica::SeatStatus status = world.status(0);
       return world.primary(0) == 0 && world.standby(0) == 1 && status.witnesses == 7 &&
-             status.valid_couplers == 3 && is_on(kValve);
+             status.valid_couplers == world.setup().plant.controllers[0].io.all() && is_on(kValve);
     };
     return world.run_until(is_whole, 200s);
   }

@@ -1,0 +1,71 @@
+// The tests of the paths to a controller's many adapters.
+#include "stock_line.hpp"
+
+namespace vplc::sim::stock {
+namespace {
+
+constexpr std::uint32_t kAdapters = 16;
+
+Line line_of_adapters(std::uint64_t seed = 1) {
+  return Line(seed, kPeriod, [](plant::Controller& controller) {
+    IoMap& io = controller.io;
+    for (std::uint32_t number = 2; number < kAdapters; ++number) {
+      io.couplers.push_back({.inputs = {2 + number, 1}, .watchdog = 6 * kPeriod});
+      io.devices.push_back({.coupler = number, .poll = kPeriod});
+    }
+    for (DeviceMap& device : io.devices) device.enip.emplace();
+  });
+}
+
+/// The standby's connections to all adapters. A lossy cable draws a number for each.
+int connections_during(Line& line, const std::function<void()>& time) {
+  for (std::size_t number = 0; number < kAdapters; ++number) {
+    line.device(number).lossy_from = bit(1);
+    line.device(number).dice = Random(1);
+  }
+  time();
+  int count = 0;
+  for (std::size_t number = 0; number < kAdapters; ++number) {
+    const std::uint64_t next = line.device(number).dice.next();
+    for (Random dice(1); dice.next() != next;) ++count;
+  }
+  return count;
+}
+
+TEST(AdapterPaths, RoutineTestsShareTheAdapters) {
+  Line line = line_of_adapters();
+  line.world.run_for(5s);
+  EXPECT_EQ(connections_during(line, [&] { line.world.run_for(8s); }), kAdapters);
+}
+
+TEST(AdapterPaths, AdaptersThatAreOftenLateBringNoStorm) {
+  Line line = line_of_adapters();
+  line.world.run_for(5s);
+  for (std::size_t number = 0; number < kAdapters; ++number)
+    line.device(number).exchange_time = kPeriod * 2 / 3;
+  EXPECT_LE(connections_during(line, [&] { line.world.run_for(8s); }), 6 * kAdapters);
+  EXPECT_EQ(line.primary(), 0);
+}
+
+TEST(AdapterPaths, APrimaryThatIsCutFromAnyOfThemHandsOver) {
+  for (std::uint32_t seed = 1; seed <= kAdapters; ++seed) {
+    Line line = line_of_adapters(seed);
+    line.world.run_for(5s);
+    for (std::size_t number = seed - 1; number < (seed % 2 == 0 ? seed : kAdapters); ++number)
+      line.device(number).cut_from = bit(0);
+    line.world.run_for(200ms);
+    EXPECT_EQ(line.primary(), 1) << "seed " << seed;
+    EXPECT_LE(line.longest_gap(), 3) << "seed " << seed;
+  }
+}
+
+TEST(AdapterPaths, AStandbyThatMissesOneIsReplacedForAsLongAsItDoes) {
+  Line line = line_of_adapters();
+  line.world.run_for(5s);
+  line.device(kAdapters - 1).cut_from = bit(1);
+  ASSERT_TRUE(line.world.run_until([&] { return line.world.standby(0) == 2; }, 10s));
+  EXPECT_FALSE(line.world.run_until([&] { return line.world.standby(0) == 1; }, 20s));
+}
+
+}  // namespace
+}  // namespace vplc::sim::stock
