@@ -22,3 +22,8 @@ An offer that nobody takes costs nothing. So the revision that removes a vital l
 - Removing a link together with the sender's variable, or changing its type. Remove the link first.
 - Links that two controllers gain from each other in one deploy, since each would wait for the other.
 - A new link from a sender that is halted. The receiver would halt at once.
+
+## The drill
+
+The example line ran at 60 ms through 90 deploys that added and removed two vital links at random. About half met the death of a host, and a third were killed and repeated. No coupler went safe, and no other link lapsed.
+With the receiver's wait taken out, the test of a single deploy fails.

@@ -62,10 +62,14 @@ A new run is left for what could not change while it runs, and for `--stopped`. 
 
 ## Drills
 
-Both ran on four CPUs of a machine that was compiling, with controllers at 50 to 500 ms. Each seed was run once.
+Both ran on four CPUs of a machine that was compiling, with controllers at 50 to 500 ms unless the row says otherwise. Each seed was run once.
 
 | Drill | Result |
 |---|---|
 | `bench/broken_deploys.py`, seeds 1 to 3. Each deploy changes periods, and meets a kill, a freeze, a cut, or an operator's stop and start | All 120 deploys finished with no new run. Two exited with 1 while all datagrams were cut, and ten were killed, and each finished when it was repeated |
 | The same before this change | Each seed ended within seven deploys, with a controller lost that an operator had stopped for a moment |
 | `bench/renewal.py`: 3 hosts to 12, all replaced, ten changes of period, and back to 3 | 45 kills, 355 confirmed writes and 79 changes in 154 s. No trip, lost write or new run, and the longest gap was 1.20 periods |
+| The same with `--interlocks`, seed 478 | 38 kills and 354 writes in 148 s. No trip, lost write, new run or lapse of a link, and the longest gap was 1.49 periods |
+| The same at 20 to 250 ms, seed 508 | 38 kills and 418 writes in 133 s. No trip, lost write or new run. **Two outputs at 20 ms came after 2.57 periods,** when 18 lanes and the field stalled together, for up to 56 ms |
+
+The eight scripts that first showed these stops all pass: a move, a new period, growing, shrinking, two kinds of healing, and two starts with a server missing.
