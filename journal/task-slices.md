@@ -50,6 +50,37 @@ At first each task had a whole slice. Three long tasks would then have filled th
 
 **Wrong guesses.** The first form resumed inside its loop, which gives a loop two ways in. The second tested at the start of a round, where an exit before the first store keeps gcc from holding variables in registers. Moving both gained about a quarter on some loops, which is little more than the noise, and nothing on the sum of integers.
 
+## What pausing costs
+
+Code that could pause was up to 5 times slower than the same loop in a plain task. `bench/st/slices.cpp` gives the time of a round in ns, the least of nine runs on a busy machine:
+
+| A round | Cannot pause | Batches | And ranges, and short branches paid ahead |
+|---|---|---|---|
+| A sum of integers | 0.08 to 0.12 | 0.77 | 0.33 |
+| A scaled table | 0.73 to 1.18 | 1.66 | 1.42 |
+| The largest of a table | 0.48 to 0.75 | 0.93 | 0.32 |
+| A step of a bubble sort | 0.31 to 0.55 | 1.39 | 0.70 |
+| An integer generator | 0.45 to 0.50 | 0.69 | 0.67 |
+| A CRC, bit by bit | 14 to 15 | 39 | 14 |
+| A filter, a function, a `WHILE`, `SQRT`, `SIN` and a `TON` | 2 to 26 | The same | The same |
+
+1. **Batches.** A `FOR` with no pause inside runs as many rounds as cannot use the slice up, with no test between them. The slice ends at the same round as it did.
+2. **Ranges.** A count that comes back from the image may be anything, so gcc checked each index again. A `MAX` with the loop's start, which changes nothing, gives it the range back. `__builtin_unreachable` was tried, and gave no vectors either.
+3. **Short branches** are paid for whether they are taken or not. A payment inside one kept gcc from replacing the jump, which the CRC then mispredicted.
+
+The sum is still 3 to 4 times slower, at one cycle a round: at `-O2`, gcc uses vectors only where it knows the count of rounds.
+
+## What a pause must keep
+
+A string that went through an interface's method was lost: the caller gives strings only to the first call, and the code that picks the class could pause before passing them on. It now has no pause of its own. A review found three more:
+
+- A call that resumes worked out `SEL(text = 'x', a, b)` again for the address of a structure, from a text that was gone. Such an address is now kept.
+- A held operand could put an unsettled not-a-number into the image, whose bits may differ between two builds of gcc.
+- An axis got power once every task had been due. A task could reach a retained `Execute` in a later slice, and so move the axis after a restart. Axes now wait for the end of each first run.
+
+[A patch](slices-everywhere.patch) runs every scan of the compiler's tests once more, in slices of one operation and at a new address for each slice, and compares all variables and marks. With `FORCED_SLICE=1` that was 19,938 scans in 127,434 slices, and no value differed. It leaves out 61 programs with several tasks, and Logix's status flags. Four tests fail under it as they should: two expect the step budget, one the size of the image, and one runs in slices already.
+It is not in the suite, since it needs a switch in the checker. `ARunMayPauseAnywhereAndGivesTheSameResults` is.
+
 ## Deploys and faults
 
 A deploy waits for a scan with no run under way. With two long tasks that may never come, so the primary sets a bit that keeps new long runs from beginning. After a fault it clears another, since the run would only fault again on the inputs and temporaries that it has kept. Both are patches among the scan's writes, as presses are, so recordings and the reference run need nothing new.
@@ -58,12 +89,22 @@ A deploy waits for a scan with no run under way. With two long tasks that may ne
 
 In the simulator, with scans of 600 µs at 2 ms, the longest gap stays within two periods through a kill at each of 12 moments, and no run is lost or repeated.
 
-On real processes it is **not shown**. Three hosts and a field shared three CPUs of that busy machine, for 20 s with 5 kills, at 2 ms beside a 100 ms task of about 22 ms. No value was wrong in any run.
+On real processes, `bench/st/slow_task` has a 2 ms task beside a 100 ms task of 20 ms. Each drill took 60 s and 20 kills. Three hosts and a field shared four CPUs with compilers, at loads of 60 to 190. No value was wrong in any run.
+The drill had too few CPUs for its canary, so its floor cannot show a stop of the whole machine.
 
-| Program | Periods missed | Longest gap, in periods | Trips |
-|---|---|---|---|
-| Before, with the step budget raised | 1,563 | 20.6 | 179 |
-| In slices, three runs | 36, 136, 18 | 8.5, 17.8, 4.7 | 17, 97, 31 |
-| With an empty slow task, two runs | 457, 10 | 61.6, 3.7 | 179, 8 |
+| Slices | Longest gap, in periods | Its floor | Misses | Why |
+|---|---|---|---|---|
+| Whole, for a task of 10 ms | 1.55 | 1.00 | 0 | |
+| Whole | 45.52 | 1.00 | 7 | All hosts and the field stalled for 38 to 71 ms. Most others were takeovers of 2.02 to 2.16 periods |
+| Whole | 19.06 | 1.00 | 8 | All stalled for 12 to 26 ms. Takeovers took up to 2.27 periods |
+| Spread | 3.34 | 1.00 | 9 | The field or the hosts stalled for 4 to 6 ms |
+| Spread | 27.70 | 12.06 | 44 | Stalls of up to 40 ms, at a load of 150 |
+| Spread | 14.97 | 1.42 | 3 | Two stalls, and one takeover of 2.26 periods with none |
 
-The machine's stalls hide the rest, so this needs a quiet one.
+A whole slice of this loop takes 1 ms. A takeover must repeat the scan, and that no longer fitted into two periods, though the task left half of its scans idle. So a periodic task now remembers the work of its longest run, and spreads that over seven eighths of its interval. Going by the last run would make a task whose work varies overrun again and again.
+Its first run after a start or a deploy still takes whole slices, and so does a continuous task.
+
+A scan now takes 0.5 to 0.6 ms. **No run with the task of 20 ms has held every deadline, and none had a quiet machine.**
+Three more runs are left out, since hosts crashed. Their build had mixed objects from the middle of a rebase. One of them had a single miss, in a stall, and no other gap over 1.60 periods.
+
+Before slices, such a plant tripped 179 times in 20 s, with a longest gap of 20.6 periods.

@@ -32,9 +32,9 @@ std::string Emitter::route(const Dispatch& choice) {
   for (const auto& [type, target] : choice.targets) {
     const Place actual{fmt::format("(*({} *)s)", types_.stored(*type)), type, Marking::at_run_time};
     line("case {}U: {{\nCHECK_PLACE(site, {});", type->class_mark, actual.lvalue);
-    in_scope([&] {
-      mark_parts(actual, routine_of(*target).instance_writes);
-      invoke(*target, ", &" + actual.lvalue + listed(*target, arguments), pou_->position);
+    in_scope([&, &method = *target] {
+      mark_parts(actual, routine_of(method).instance_writes);
+      invoke(method, ", &" + actual.lvalue + listed(method, arguments), pou_->position);
     });
     if (slicing_) add_line(spend());
     most_work = std::max(most_work, std::exchange(routine_.work, 0));
