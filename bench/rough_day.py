@@ -17,6 +17,8 @@ Lengths are in periods of 2 ms.
   busy-alone The same, with no standbys
   calm, crowded   No disturbance, with the reference load and with 1.5 times as much
   quarter, half   So much of the load, with one coupler to an address
+  1ms        12 hosts, with 60 controllers at 1 ms and 160 slower ones. One kill for each 4 s
+  500us      3 hosts with cores of their own, and 6 controllers at 500 us. The same kills
 """
 
 import argparse
@@ -40,10 +42,14 @@ HOSTS = [f"host{number:02}" for number in range(1, 31)]
 LOADS = {"crowded": 1.5, "quarter": 0.25, "half": 0.5}
 # When all CPUs stop, and for how long.
 STOPS = {"hiccups": [(0, 0.5), (1.25, 0.5), (4, 0.5)], "pause": [(0.0, 2.0)]}
+FAST = {
+    "1ms": ["--hosts=12", "--controllers=1ms=60,10ms=100,100ms=60"],
+    "500us": ["--hosts=3", "--controllers=500us=6"],
+}
 SLOWDOWNS = {"brownout": 2, "brownout-3": 3}
 ROWS = ["kills", "noise", *STOPS, *SLOWDOWNS, "stalls", "overlap", "restart"]
 BUSY = ("busy", "busy-alone")
-ROWS += ["storm", *BUSY, "calm", *LOADS]
+ROWS += ["storm", *BUSY, "calm", *LOADS, *FAST]
 BUSY_SHARE = 0.3
 BUSY_FROM_SECOND = 2
 STORM_CPUS = 5
@@ -73,6 +79,8 @@ class Script:
         self.options = {"kills": [f"--kills={seconds // 6}"], "restart": ["--rolling-restart"]}.get(
             row, []
         )
+        if row in FAST:
+            self.options = [f"--kills={seconds // 4}"]
         self.thefts: Thefts = defaultdict(list)
         cpus = sorted(os.sched_getaffinity(0))
         if row == "noise":
@@ -194,8 +202,12 @@ def summarise(report: dict[str, Any]) -> str:
         sum(period[key] for period in report["periods"])
         for key in ("misses", "misses_in_machine_stops")
     )
+    # A longest gap is one sample. How many tenths of a second had one over 1.5 varies far less.
+    tenths = "/".join(str(sum(gap > 1.5 for gap in each["timeline"])) for each in report["periods"])
     return (
-        f"{report['verdict']}, gaps {gaps}, {report['safe_trips']} trips, {wrong} wrong,"
+        f"{report['verdict']}, gaps {gaps} ({tenths} over 1.5),"
+        f" {report['safe_trips']} trips, {wrong} wrong,"
+        f" {report['unprovoked_takeovers']} unprovoked,"
         f" {len(episodes)} episodes, median {statistics.median(episodes or [0]):.2f},"
         f" {1e6 * report['degraded_scans'] / max(report['scans'], 1):.1f} ppm degraded,"
         f" {in_stops} of {misses} misses in {len(report['machine_stops'])} stops,"
@@ -213,6 +225,8 @@ def measure(vplc: str, row: str, seed: int, seconds: int) -> str:
     counts = ",".join(f"{period}={round(count * load)}" for period, count in CONTROLLERS.items())
     shape = [f"--controllers={counts}", f"--seed={seed}", f"--segment={1 if load < 1 else 16}"]
     shape += ["--standbys=0"] if row == "busy-alone" else []
+    if row in FAST:
+        shape = [*FAST[row], f"--seed={seed}"]
     command = [vplc]
     if row == "storm":
         shape.append("--stretch=10")

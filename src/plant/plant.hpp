@@ -22,7 +22,7 @@ namespace vplc::plant {
 /// not delay fast ones.
 inline constexpr std::uint32_t kPeriodClasses = 3;
 
-inline constexpr Duration kShortestPeriod = std::chrono::milliseconds(1);
+inline constexpr Duration kShortestPeriod = std::chrono::microseconds(500);
 inline constexpr Duration kLongestPeriod = std::chrono::seconds(60);
 inline constexpr std::uint32_t kMaxHosts = 2'000;
 inline constexpr std::uint32_t kMaxControllers = 50'000;

@@ -53,6 +53,13 @@ TEST_F(DirectDevices, HaveOneStandbyAndAWatchdogThatCoversATakeover) {
   EXPECT_THAT(warn_of_devices(plant), testing::IsEmpty());
 }
 
+TEST_F(DirectDevices, NeedAPeriodOfAMillisecondWhereCouplersTakeHalf) {
+  std::string fast = hosts(3) + controller();
+  fast.replace(fast.find("20ms"), 4, "500us");
+  EXPECT_EQ(described(fast + kBehindField).controllers[0].period, 500us);
+  EXPECT_THAT(objection(fast + device()), HasSubstr("a period of 1ms or more"));
+}
+
 TEST_F(DirectDevices, ThoseWithOutputsAndNoStatedWatchdogOfTheirOwnAreNamed) {
   const Plant plant = described(hosts(3) + controller() + device("name = 'belt'") +
                                 device("own_watchdog = '1s'", "device", 2) +

@@ -110,8 +110,8 @@ TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
   const std::vector<Mistake> mistakes{
       {"period", "perod", "10: unknown key 'perod' in controller; did you mean 'period'?"},
       {"period = \"10ms\"", "", "8: controller needs 'period'"},
-      {"\"10ms\"", "10", R"(10: 'period' must be a time in quotes, from "1ms" to "1m")"},
-      {"10ms", "500us", "10: 'period' must be"},
+      {"\"10ms\"", "10", R"(10: 'period' must be a time in quotes, from "500us" to "1m")"},
+      {"10ms", "499us", "10: 'period' must be"},
       {"10ms", "61s", "10: 'period' must be"},
       {"\"10ms\"", "10ms", "10: Error while parsing"},
       {"50ms", "19ms", R"(18: 'watchdog' must be a time in quotes, from "20ms")"},

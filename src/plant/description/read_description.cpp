@@ -265,6 +265,12 @@ class Reader {
     if (const auto field = table.find("field")) {
       controller.field = look_up(*field, &Plant::field_index);
     }
+    if (controller.period < std::chrono::milliseconds(1)) {
+      const auto period = table.require("period");
+      period.require_rules(plant_.rules, Level::k0_8);
+      if (controller.io.is_direct())
+        period.refuse("stock devices need a period of 1ms or more: put them behind a coupler");
+    }
     if (controller.io.is_direct()) check_direct(value, table, controller, plant_);
     read_model(table, controller);
     // With no couplers a witness decides who is primary, and no rack may take it and a copy too.

@@ -83,7 +83,7 @@ void LinkReader::read(const Table& table, std::uint32_t lines_before, Level rule
       }
     }
     if (const auto time = keys.find("watchdog")) {
-      link.watchdog = time->duration(kShortestPeriod, kLongestWatchdog);
+      link.watchdog = time->duration(std::chrono::milliseconds(1), kLongestWatchdog);
     }
     link.line = {lines_before + value.line()};
     described_.push_back(std::move(link));

@@ -17,7 +17,7 @@ inline constexpr std::uint64_t kRunEpochs = kMaxSeats << 20;
 inline constexpr std::uint64_t kResumeEpochs = kRunEpochs * wire::Pedigree::kKinds;
 
 /// A resume goes so many cycles further than the calendar says, which may have been set back: three
-/// years of the shortest period.
+/// years at a period of 1 ms.
 inline constexpr Cycle kResumeCycles = 100'000'000'000;
 
 /// Adds a resume that follows `highest` while those seats are silent. Its run is to begin just

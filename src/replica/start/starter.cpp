@@ -31,7 +31,7 @@ constexpr Duration kRestartMargin = 2s;
 /// A primary's clock may gain on the calendar by one part in this many.
 constexpr std::int64_t kLeastTicksPerGain = 32;
 /// No description allows a shorter one.
-constexpr Duration kShortestPeriod = 1ms;
+constexpr Duration kShortestPeriod = 500us;
 /// A running copy's disk is no further behind, unless an alarm says so.
 constexpr Duration kOldestSave = 1s;
 
