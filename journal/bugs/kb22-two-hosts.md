@@ -17,6 +17,7 @@ A controller with no couplers that is pinned to two hosts of a larger plant is r
 - **Cost.** That host takes over later after a real death. The longest simulated gap rose from 1.20 periods to 1.43, and with `lead = 0` from 1.44 to 1.85.
 - **What failed.** A fixed wait of a quarter of a period more missed the deadline in 2 of 100 deaths, and one of half a period in 19.
 - **Open.** If one direction fails up to a period before the other, one copy is a period ahead, and up to 18% of cuts still part the ends. The wait that would cover that, 1.25 periods, missed the deadline in every death.
+  Since [the grace was shortened](../late-claims.md), none of 4,000 cuts does so if the lower address's direction fails first. The other direction still does.
 
 ## Open: a controller with no couplers dies with its primary
 

@@ -41,7 +41,7 @@ Detector::Orders Detector::look(const Timing& timing, const Sight& sight, Paths&
 
 Instant Detector::blamed_at(const Timing& timing, const Sight& sight) const {
   const Instant silent_at = sight.partner_heard + timing.suspicion + terms_.turn;
-  const Instant grace_ends = terms_.grace_ends + (sight.recovers ? timing.period : Duration());
+  const Instant grace_ends = std::max(terms_.grace_ends, sight.after_stall + timing.grace);
   return std::max(terms_.late_at, std::min(silent_at, grace_ends));
 }
 

@@ -2,9 +2,9 @@
 // these times have come:
 //
 //  1. The partner is late: `Timing::suspicion` has passed since it was expected.
-//  2. Its lane has been silent for as long, or a grace has passed too. A lane that is heard
-//     is only behind, and a takeover would add to its load. While this lane recovers, its own
-//     takeover would be slow too, so the grace is a period longer.
+//  2. Its lane has been silent for as long, or a grace has passed too. A lane that is heard is only
+//     behind, but that says nothing of when it will be done. So the grace depends on this lane alone:
+//     it is short while a takeover would be quick, and longer with a lag or after a stall here.
 //  3. This lane has had an echo from the field, and twice that round trip has passed again. If its
 //     own link or the whole network is slow, the partner is not to blame, and a claim
 //     would fence outputs that are on their way. With no echo it waits for `Timing::blind`.
@@ -12,7 +12,7 @@
 //     from the others loses to its partners, which can find new standbys. A primary that is sure
 //     of the cut leaves them `Timing::blind` more, in case they are slow.
 //  5. If this lane has stalled, `after_stall`. Hosts that stall together then find each other
-//     again. If the partner's has, and says that it is back, `Timing::backlog`.
+//     again. If the partner's has too, and says that it is back, `Timing::backlog`.
 //  6. The lane's lag has passed, if that is more than the suspicion. Callers put it in their terms.
 //
 // Nothing here bears on safety, and nothing here sends or reads a clock.
@@ -57,7 +57,6 @@ class Detector {
     bool can_leave_it = false;
     /// The time of rule 5.
     Instant after_stall = Instant::min();
-    bool recovers = false;
     /// How long ago `now` was. The word that it waits for may have come since.
     Duration unread_for{};
   };

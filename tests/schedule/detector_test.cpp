@@ -30,8 +30,7 @@ class DetectorTest : public testing::Test {
                                          {.now = now,
                                           .partner_heard = partner_heard_,
                                           .has_neighbours = has_neighbours_,
-                                          .after_stall = after_stall_,
-                                          .recovers = recovers_},
+                                          .after_stall = after_stall_},
                                          paths_);
       if (orders.claim) return now - at({});
       if (orders.knock) knocks_.push_back(now - at({}));
@@ -50,7 +49,6 @@ class DetectorTest : public testing::Test {
   Instant after_stall_ = Instant::min();
   bool has_neighbours_ = true;
   bool neighbours_answer_ = true;
-  bool recovers_ = false;
   std::size_t knocks_lost_ = SIZE_MAX;
   std::vector<Duration> knocks_;
   int field_tests_ = 0;
@@ -150,12 +148,12 @@ TEST_F(DetectorTest, APartnerIsKnockedAtOnlyOnceItHasFallenSilent) {
   EXPECT_EQ(knocks_, (std::vector<Duration>{2750us, 2750us + timing_.knock_retry}));
 }
 
-TEST_F(DetectorTest, ALaneThatRecoversWaitsAPeriodLongerButOnlyForAPartnerAtWork) {
-  recovers_ = true;
-  EXPECT_EQ(claim_time(), 3500us);
+TEST_F(DetectorTest, ALaneThatStalledWaitsForABacklogButOnlyThatOfAPartnerAtWork) {
+  after_stall_ = at(5ms);
+  EXPECT_EQ(claim_time(), 5ms);
   detector_.expect(timing_, kTerms);
   knocks_lost_ = 0;
-  EXPECT_EQ(claim_time(), 15500us);
+  EXPECT_EQ(claim_time(), 5ms + timing_.grace);
 }
 
 TEST_F(DetectorTest, ALaneThatHasNotReadItsSocketLatelyDoesSoOnceBeforeItClaims) {

@@ -195,7 +195,7 @@ TEST(KnownBugTwoHosts, ACutThatBeginsInOneDirectionTimesNoLinkOut) {
     Scenario plant({.hosts = 2, .controllers = 2, .clients = 0, .linking = Linking::flagged}, seed);
     plant.world.excuse_deadlines();
     plant.run_periods(10);
-    plant.world.cut(plant.world.from_to(0, 1), 1h);
+    plant.world.cut(plant.world.from_to(seed % 2, 1 - seed % 2), 1h);
     plant.run_periods(plant.world.random().fraction());
     plant.world.cut(plant.world.between_hosts(0, 1), 1h);
     plant.run_periods(50);

@@ -38,6 +38,20 @@ class Leading : public Scenario {
       EXPECT_TRUE(world.run_until([&] { return world.all_at_home(); }, 60s));
       world.hold_deadlines();
     }
+    settle();
+  }
+  /// Three lanes that spin, and so notice every stall of their own.
+  static Leading spinning() {
+    const Shape three{.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0};
+    Setup setup = small_plant(three, 1);
+    setup.cpus = 3;
+    setup.lane_cpus = {{0}, {1}, {2}};
+    return {three, std::move(setup)};
+  }
+  Leading(const Shape& plant_shape, Setup setup) : Scenario(plant_shape, std::move(setup)) {
+    settle();
+  }
+  void settle() {
     run_periods(20);
     run_to_scan();
     longest_gap();
@@ -224,16 +238,52 @@ TEST(Lead, ALaneThatHasStalledScansEarlyForAMinuteAndItsOutputsKeepTheirTime) {
   EXPECT_LT(plant.longest_gap(), 1.02);
 }
 
-TEST(Lead, APrimaryThatSaysThatItIsBackFromAStallHasTimeForItsBacklog) {
-  Leading plant({.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0});
+/// Holds back the records that leave within so long from now, as a backlog would.
+void delay_records(Leading& plant, double within, double delay) {
+  plant.world.network().impair({.affects = carrying(wire::Kind::sync),
+                                .until = plant.world.now() + plant.periods(within),
+                                .least_delay = plant.periods(delay),
+                                .most_delay = plant.periods(delay)});
+}
+
+TEST(Lead, APrimaryThatIsBackFromASharedStallHasTimeForItsBacklog) {
+  Leading plant = Leading::spinning();
   plant.run_periods(0.9);
   for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).freeze(plant.periods(0.5));
-  plant.world.network().impair({.affects = carrying(wire::Kind::sync),
-                                .until = plant.world.now() + plant.periods(0.9),
-                                .least_delay = plant.periods(0.5),
-                                .most_delay = plant.periods(0.5)});
+  delay_records(plant, 0.9, 0.5);
   plant.run_periods(8);
   EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+}
+
+TEST(Lead, APrimaryThatStalledAloneIsNotWaitedForBecauseItIsBack) {
+  Leading plant = Leading::spinning();
+  const double gap = plant.gap_with(0.9, [&] {
+    plant.host(0).freeze(plant.periods(0.43));
+    delay_records(plant, 0.5, 1);
+  });
+  EXPECT_LT(gap, 1.1);
+}
+
+// docs/internals/protocol.md has these limits.
+TEST(Lead, NoSingleStallOrDeathCostsMoreThanTheTimetableSays) {
+  constexpr double kForEver = 0;
+  for (const auto& [victim, limit] : {std::pair(0U, 1.05), {1U, 1.07}, {2U, 1.01}}) {
+    for (const double length : {0.2, 0.4, 0.6, 0.9, 1.3, 2.5, kForEver}) {
+      Leading plant({.hosts = 4, .standbys = 2, .period = 10ms, .clients = 0});
+      double worst = 0;
+      for (int step = 0; step < 10; ++step) {
+        Host& host = plant.host(victim);
+        worst = std::max(worst, plant.gap_with(step * 0.1, [&] {
+          length == kForEver ? host.crash() : host.freeze(plant.periods(length));
+        }));
+        host.start();
+        ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+        plant.run_periods(80);
+        plant.settle();
+      }
+      EXPECT_LT(worst, limit) << "host " << victim << " for " << length;
+    }
+  }
 }
 
 TEST(Lead, AScanWaitsForLateAnswersAndNobodyTakesOver) {

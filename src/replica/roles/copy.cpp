@@ -150,15 +150,16 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   const Instant last_scan = due - period - context.timing.head_start;
   if (stall.is_long(period) && stall.ended - stall.length > last_scan) last_call = Instant::min();
   Instant excused = context.after_stall(last_call);
-  if (partner != wire::kNoSeat) {
+  // A partner that stalled alone has a backlog, and this lane has none.
+  const Instant back = partner != wire::kNoSeat ? context.back_at(partner) : Instant::min();
+  if (back < stall.ended + period) {
     // It may stall again at once, so it is not waited for past a claim that can save the outputs.
-    const Instant back = context.back_at(partner);
     const Instant limit = back < last_call ? last_call : kNever;
     excused = std::max(excused, std::min(back + context.timing.backlog, limit));
   }
   const auto orders = detector.look(context.timing,
                                     {drained, heard, neighbours != 0 || ranks_second, can_leave_it,
-                                     excused, context.recovers(drained), context.now() - drained},
+                                     excused, context.now() - drained},
                                     context.services.paths);
   if (orders.knock && !is_primary) {
     context.knock(partner, drained);

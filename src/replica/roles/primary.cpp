@@ -428,11 +428,13 @@ void Primary::release(Instant now) {
   }
   if (paired) copy_.note(Milestone::acknowledged);
   if (passed_on) {
-    const Duration sooner = timing.frame_retry - cover_.next_wait(timing);
+    // That is how late the outputs are if the sender has stopped, so only an overload adds to it.
+    const Duration sooner = timing.frame_retry - cover_.next_wait(timing) + copy_.context.lag() -
+                            copy_.context.services.recovery.overload();
     copy_.releaser.watch(
         terms(),
         sent_at + timing.frame_retry / (is_late && !recovers ? 4 : 1) + copy_.context.lag(),
-        sender_, is_late || recovers ? Duration() : sooner);
+        sender_, is_late ? Duration() : sooner);
   } else {
     copy_.releaser.release(terms(), now);
   }
