@@ -29,7 +29,7 @@ All are from the simulator, with the plant of [the head start](head-start.md#met
 
 Two senders halve the small gaps, and spare no miss: a miss needs the next scan to be late, and not one sender. The longest gap in `noise` rose from 1.57 to 1.94.
 The simulated field charges a duplicate as much as a frame that it answers, which is unfair to them. But each also costs a host one more datagram and wake-up in every scan,
-and a coupler that is built to `docs/wire.md` answers both. Overhead and the field's load are targets too. Neither option was run on real processes.
+and a coupler that is built to `docs/wire.md` answers both. Overhead and the field's load are targets too.
 
 ## Choice
 
@@ -42,3 +42,19 @@ At 2 ms on shared CPUs the answers vary so much that we expect the wait to stay 
 | So did the time from which the standby counted as silent | Its acknowledgement then seemed to come after its turn, and a lane with no budget for repeats never sent the frames | Only the first repeat moves |
 
 A repeat that was needed puts the wait back to 0.2, or a standby that is only slow would be blamed in every scan.
+
+## On real processes
+
+Both rejected options were later run at full size, with one answer for the two frames. [Late claims](late-claims.md#each-change-alone) has the table and the patch.
+
+| | One sender | Both at once | A tenth later |
+|---|---|---|---|
+| Tenths of a second with a miss in `hiccups` | 4 | 11 | 21 |
+| In `brownout` | 2 | 9 | 20 |
+| In `noise` and `stalls` | 1 | 1 | 2 |
+| Overhead at 2 ms under kills, in µs, in one run each on a noisy machine | 49.2 | 57.9 | Not run |
+| Longest gap in those, and trips | 3.13, 430 | 2.60, 222 | |
+| Seconds that other tenants held the CPUs in those | 7.8 | 3.0 | |
+
+**One sender stays.** The misses come when CPUs are short, and a second sender then takes about a sixth more of them. The later one is worse still, perhaps since it needs a turn on the CPU of its own.
+What it would hide, a stall of the first standby, costs 1.2 at most. The simulator had shown two senders as harmless, so it undercharges them.
