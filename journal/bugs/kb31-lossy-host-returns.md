@@ -4,7 +4,7 @@
 - **State.** Open.
 - **Found by** the simulator, in 4 of 20,000 `grey` histories: KB31.
 - **Cause.** There were two. Its takeovers get the sound owner shunned, and a shunned owner tried nobody out, which keeps two standbys under noise. And an owner that gave way to it, and then had to claim after all, blamed nobody.
-- **Fix.** A shunned owner still tries out the last seat that it has blamed. A former owner that claims blames the copy that it made way for. So does one whose learner answers and then falls silent.
+- **Fix.** A shunned owner still tries out the last seat that it has blamed. A former owner that claims blames the copy that it made way for. A copy that gave up for a swap is spared its trial only until it is dropped for silence.
 - **Test.** `LossyHost.IsKeptOutThoughTheSoundOnesAreShunned`, and `LossyHost.IsBlamedIfItsTakeoverComesToNothing`. Of the same 12,000 `grey` histories, 2 failed before and none after.
 - **Cost.** On hosts that each lose a tenth of their time, a controller has both standbys 89% of the time, where it had 92%.
 - **What failed.** To go by a member's 16 lapses in 64 scans: a lossy one is voted out long before. To wait for two or three failures in a row only let it back as often. To count only a failure beside a prompt copy missed a lone standby's (`grey` 75000180).

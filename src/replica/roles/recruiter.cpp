@@ -128,6 +128,7 @@ void Recruiter::drop_unfit_learners(Instant now) {
   }
   for (const SeatIndex seat : Bits(unfit)) {
     copy_.planner.forget(seat);
+    if (seat == trusted_) trusted_ = wire::kNoSeat;
     group_.drop(seat);
   }
 }
