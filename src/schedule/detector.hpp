@@ -3,8 +3,9 @@
 //
 //  1. The partner is late: `Timing::suspicion` has passed since it was expected.
 //  2. Its lane has been silent for as long, or a grace has passed too. A lane that is heard is only
-//     behind, but that says nothing of when it will be done. So the grace depends on this lane alone:
-//     it is short while a takeover would be quick, and longer with a lag or after a stall here.
+//     behind, but that says nothing of when it will be done. So the grace depends on this lane
+//     alone: it is short while a takeover would be quick, and longer with a lag or after a stall
+//     here.
 //  3. This lane has had an echo from the field, and twice that round trip has passed again. If its
 //     own link or the whole network is slow, the partner is not to blame, and a claim
 //     would fence outputs that are on their way. With no echo it waits for `Timing::blind`.

@@ -106,9 +106,7 @@ struct Copy {
   }
   /// How long beyond the suspicion a partner is waited for while its lane is heard. With a lag, a
   /// takeover would be no quicker than that lane is with its backlog.
-  [[nodiscard]] Duration grace() const {
-    return context.timing.grace + 2 * context.lag();
-  }
+  [[nodiscard]] Duration grace() const { return context.timing.grace + 2 * context.lag(); }
   void note(Milestone milestone) {
     context.note(milestone, epoch, held.cycle, names_standbys(milestone) ? standbys() : Standbys{});
   }
