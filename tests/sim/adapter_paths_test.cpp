@@ -41,9 +41,14 @@ TEST(AdapterPaths, RoutineTestsShareTheAdapters) {
 TEST(AdapterPaths, AdaptersThatAreOftenLateBringNoStorm) {
   Line line = line_of_adapters();
   line.world.run_for(5s);
-  for (std::size_t number = 0; number < kAdapters; ++number)
-    line.device(number).exchange_time = kPeriod * 2 / 3;
-  EXPECT_LE(connections_during(line, [&] { line.world.run_for(8s); }), 6 * kAdapters);
+  const auto stall_often = [&] {
+    for (int turn = 0; turn < 200; ++turn) {
+      for (std::size_t number = 0; number < kAdapters; ++number)
+        line.device(number).exchange_time = turn % 2 == 0 ? kPeriod * 2 / 3 : 200us;
+      line.world.run_for(4 * kPeriod);
+    }
+  };
+  EXPECT_LE(connections_during(line, stall_often), 4 * kAdapters);
   EXPECT_EQ(line.primary(), 0);
 }
 
