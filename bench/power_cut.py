@@ -45,9 +45,11 @@ class Site:
         for host in self.names("host"):
             self.command("format", host, check=False)  # Release 0.5.0 has no such command.
 
-    def boot(self, kinds: Iterable[str] = ("field", "host")) -> None:
+    def boot(self, kinds: Iterable[str] = ("field", "host"), missing: str = "") -> None:
         for kind in kinds:
             for name in self.names(kind):
+                if name == missing:
+                    continue
                 words = [self.vplc, kind, str(self.file), name]
                 self.processes.append(subprocess.Popen(words, stdout=self.log, stderr=self.log))
 
@@ -59,26 +61,27 @@ class Site:
         while self.processes[spared:]:
             self.processes.pop().wait()
 
-    def await_protection(self, resumes: bool) -> None:
+    def await_protection(self, resumes: bool, missing: str = "") -> None:
         give_up = time.monotonic() + SECONDS_TO_START
         while time.monotonic() < give_up:
             status = self.status()
             states = {each["state"] for each in status["controllers"]}
             if states == {"protected"}:
                 return
-            if resumes and "lost" in states and all(each["up"] for each in status["hosts"]):
-                self.command("resume", "--lost", check=False)
+            are_up = all(each["up"] or each["name"] == missing for each in status["hosts"])
+            if resumes and "lost" in states and are_up:
+                self.command("resume", "--lost", *["--start"] * bool(missing), check=False)
             time.sleep(0.1)
         raise RuntimeError(f"the plant did not become protected: {states}")
 
-    def time_one_cut(self, value: int, resumes: bool) -> float:
+    def time_one_cut(self, value: int, resumes: bool, missing: str = "") -> float:
         controller = random.Random(value).choice(self.names("controller"))
         time.sleep(2)
         self.command("write", controller, "BatchTarget", str(value))
         self.cut_the_power()
         began = time.monotonic()
-        self.boot()
-        self.await_protection(resumes)
+        self.boot(missing=missing)
+        self.await_protection(resumes, missing)
         seconds = time.monotonic() - began
         if int(self.command("read", controller, "BatchTarget")) != value:
             raise RuntimeError(f"{controller} lost a confirmed write")
@@ -92,6 +95,7 @@ def main() -> None:
     parser.add_argument("--cuts", type=int, default=3)
     parser.add_argument("--stretch", default="20")
     parser.add_argument("--resume", action="store_true", help="wait for `vplc resume --lost`")
+    parser.add_argument("--missing", action="store_true", help="one host does not boot")
     parser.add_argument("--folder", type=Path, help="keep the plant and its log here")
     options, generate = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -108,7 +112,9 @@ def main() -> None:
             site.boot()
             site.await_protection(resumes=False)
             for cut in range(1, options.cuts + 1):
-                seconds = site.time_one_cut(cut, options.resume)
+                hosts = site.names("host")
+                missing = hosts[cut % len(hosts)] if options.missing else ""
+                seconds = site.time_one_cut(cut, options.resume, missing)
                 print(f"cut {cut}: all protected after {seconds:.2f} s", flush=True)
         finally:
             site.cut_the_power()

@@ -46,3 +46,19 @@ On three hosts the voters are the hosts' own witnesses. A rescue needs every vot
 | The simulator, with fewer stalls | 9,960 | 772 |
 
 In the simulator, none of those 772 primaries showed `protected` as it died. On real processes `vplc resume` brought each controller back.
+
+Two rules have since ended most of these. The history is that of `Lease.ADeathAmidStallsSeldomNeedsAResume`: three stalls of up to 6 periods on any of three hosts, and then the primary's death, with 1,500 seeds.
+
+| Rule | Lost, of about 1,470 deaths |
+|---|--:|
+| As before | 445 |
+| A rescue does without the witness of the copy's only rival, and that witness neither seals nor applies frames for its own seat | 193 |
+| Besides, a silent witness of three stays in the roster for 500 ms and three periods | 10 |
+
+Those two rows are of the first form of that rule, below. The last ten died between a seal and a pairing. The model has the first rule as `own-witness`. It must be the only rival: a standby with a sibling loses a scan, in `no-spared-for-only-rival`.
+
+At first the primary's own witness still applied its frames, and only counted for nothing. The model passed that, with one scan and a check of every voter. Two of 20,000 simulated histories with cuts then took an output back.
+A cut-off primary had run ahead at its own witness, and the code, which looks only at the highest cycle, let it rescue over the scans of its successor. Voters must all lie on one history.
+
+The price is in a second death on three hosts, within half a second of the first. A primary used to outlive that of its last partner, alone, and now it needs a resume. Its stock devices dropped out either way.
+The second rule also made a cut-off primary's promise reach the new primary sooner. A claim could then begin just after a record had left, and degrade a scan, so it now waits for that record's acknowledgement.
