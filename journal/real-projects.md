@@ -57,6 +57,7 @@ The process unit's handler clears every fault, so a scan that stops at the first
 
 A fault routine may call what the tasks call, and recursion is refused. So such routines are lowered a third time, with no recovery. 1756-PM014 says that the instruction is skipped and the next one runs. It does not say what the rung's state is after a skipped test, and false is the choice that energizes nothing.
 An add-on instruction learns its caller from two inputs and not from a global, since a task may now be interrupted.
+The fault's record is still a global. When a slice could end within a fault routine, another task's routine cleared that record meanwhile, and a fault that nothing had handled was lost. So the routines now hold their slice, as `UID` does.
 
 ## Messages
 
@@ -70,6 +71,17 @@ None has a lead, so that half follows from the rule alone. A `Lag` of 0 has `Sta
 ## What no source confirmed
 
 Only pages 117 and 124 of the `RMPS` chapter and the page on program and operator control could be opened. The rest of its modes, `SCL`, the flow of `MSG`, the types of edited rungs and the functions of `Tc2_System`, `Tc2_Utilities` and `Tc2_Math` were written from memory of their manuals. Thirteen saved `RAMP_SOAK` tags agree in what they can show: the operator's inputs follow `Out`, and `ProgValueReset` clears the requests.
+A model tester then compared them with the copies of the manuals that a search found:
+
+| Meaning | Source | Result |
+|---|---|---|
+| `SCL` | 1756-RM006, page 127 | Its limits, alarms and status agree |
+| `Tc2_System`, `Tc2_Utilities`, `Tc2_Math` | Beckhoff's pages. For `MEMCPY`, `MEMMOVE`, `FLOOR`, `CEIL` and three of the bit functions, only others' accounts of them | All agree. Two third parties give `MODTURNS(-400.56, 360)` as -1, but Beckhoff's example has -2, as vplc does |
+| `Util` | WAGO's manual of that library | All agree |
+| `MSG` | 1756-RM003, page 157 | The bits and their meanings agree. Its timing and error codes were not found, so it is listed as unconfirmed |
+| Edited rungs | 1756-RM084, page 149 | The types agree. Which of them runs was not found, so they are listed too |
+| The modes of `RMPS` | None | They stay listed |
+
 For CFC, two other public readers take the order of the list too, and in project 3 that order is not the order in which the boxes were made.
 
 ## Wrong guesses

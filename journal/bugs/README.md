@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 69
+## Open: 70
 
 ### Access
 
@@ -42,6 +42,7 @@
 
 - [Drill gives no report](drill-gives-no-report.md)
 - [Open: three failures that were each seen once](kb25-seen-once.md)
+- [Some meanings of Logix and PackML have no recording](some-meanings-of-logix-have-no-recording.md)
 
 ### Language
 

@@ -354,7 +354,7 @@ const TagIndex* index_of(const Program* program) {
 
 std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& paths,
                                        const CompileOptions& options) {
-  Origin origin{expand_folders(paths), {}, options};
+  Origin origin{expand_folders(paths, options.dialect.rules), {}, options};
   origin.options.code_source = nullptr;
   const std::vector<Source> sources = read_sources(origin.files);
   std::ranges::transform(sources, std::back_inserter(origin.digests), digest_of);

@@ -115,6 +115,25 @@ TEST(LogixFaults, TheProgramsOwnRoutineComesFirstAlsoFromAnAddOn) {
   EXPECT_THAT(machine.scan(), HasSubstr("MOV(1,Own[At])"));
 }
 
+TEST(LogixFaults, AnotherTaskCannotClearTheFaultOfALongRoutine) {
+  const auto with_own = [](const std::string& text, std::string_view name) {
+    return with(text, fmt::format("<Program Name='{}'", name),
+                fmt::format("<Program FaultRoutineName='Own' Name='{}'", name));
+  };
+  const std::string faults = ladder({"MOV(1,list[i])"});
+  const Project project{
+      .tags = tags("r:Record list:DINT:4 i,k,Sum:DINT"),
+      .routines = faults + structured("FOR k := 1 TO 100000 DO Sum := Sum + 1; END_FOR;", "Own"),
+      .types = kRecord,
+      .other_programs = program("Q", faults + ladder({kClear}, "Own")),
+      .other_tasks =
+          "<Task Name='F' Type='PERIODIC' Rate='0.1'><ScheduledPrograms>"
+          "<ScheduledProgram Name='Q'/></ScheduledPrograms></Task>"};
+  Machine machine(with_own(with_own(project.text(), "P"), "Q"), {.period = 100us});
+  machine.set("i", "4");
+  EXPECT_THAT(machine.scan(100), HasSubstr("MOV(1,list[i])"));
+}
+
 TEST(LogixFaults, CodeCanRaiseItsOwn) {
   Machine machine(handled(
       ladder({"XIC(Go)MOV(4,r.Type)MOV(990,r.Code)SSV(Program,THIS,MajorFaultRecord,r.Low)"})));
@@ -163,6 +182,7 @@ TEST(LogixMessages, AReadMovesItsDataOnceForEachRise) {
   EXPECT_THAT(machine.program().unwired_inputs(),
               ElementsAre("m:Message.Connected", "m:Message.Reply"));
   machine.set("m:Message.Connected", "TRUE");
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("when MSG changes its bits"));
   machine.set("m:Message.Reply[1]", "8");
   machine.set("Data[5]", "1");
   EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.FLAGS"), "0 132 160");  // EN EW, then EN DN.
@@ -448,6 +468,7 @@ TEST(LogixParts, AnEditThatIsNotAssembledRunsAsInItsController) {
     Machine machine(with(text, "<Program ", fmt::format("<Program TestEdits='{}' ", tests)));
     EXPECT_EQ(machine.scan(), "");
     EXPECT_EQ(machine.get("n"), bits);
+    EXPECT_THAT(machine.unconfirmed(), HasSubstr("edited rung"));
   }
   EXPECT_THAT(errors_of(text), HasSubstr("online edit that is not finished"));
 }

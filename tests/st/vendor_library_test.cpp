@@ -5,6 +5,7 @@
 #include "base/file.hpp"
 #include "st/machine.hpp"
 #include "st/offline/run.hpp"
+#include "st/study.hpp"
 #include "st/survey/survey.hpp"
 
 namespace vplc::st {
@@ -301,6 +302,19 @@ TEST(CodesysFiles, AnApplicationHasListsTypesAndTasks) {
   tasks("Freewheeling");
   EXPECT_THAT([&] { compile({root}, options); },
               ThrowsMessage<InputError>(HasSubstr("'Freewheeling' is not supported")));
+}
+
+TEST(CodesysFiles, UnderTheOldRulesAFolderStandsForTheFilesThatItDid) {
+  const TemporaryFolder folder;
+  const std::filesystem::path root = folder.path() / "Application.iecapp^";
+  create_directories(root);
+  write_file(root / "TaskConfiguration.json", "{}");
+  write_file(root / "Kind.enum", "TYPE Kind : (Milk, Juice) INT; END_TYPE");
+  write_file(root / "Fill.prg.st", "PROGRAM Fill END_PROGRAM");
+  EXPECT_THAT(origin_of(*compile({root}, kOldRules)).files,
+              testing::ElementsAre(root / "Fill.prg.st"));
+  EXPECT_EQ(origin_of(*compile({root / "Kind.enum", root / "Fill.prg.st"}, kOldRules)).files.size(),
+            2);
 }
 
 }  // namespace

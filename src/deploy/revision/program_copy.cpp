@@ -48,7 +48,7 @@ class Listings {
  public:
   Listings() = default;
   /// The folders that the revision lists have its files, whatever they hold on this machine.
-  Listings(const plant::Plant& plant, const Revision& revision) {
+  Listings(const plant::Plant& plant, const Revision& revision) : rules_(revision.rules) {
     if (!revision.folders || revision.folders->empty()) return;
     for (const fs::path& entry : entries_of(plant)) {
       const auto listed = revision.folders->find(path_in(plant, entry));
@@ -63,7 +63,7 @@ class Listings {
     for (const fs::path& entry : entries) {
       const auto [known, fresh] = known_.try_emplace(entry);
       try {
-        if (fresh) known->second = st::expand_folders({top / entry});
+        if (fresh) known->second = st::expand_folders({top / entry}, rules_);
       } catch (const InputError&) {
         known->second = {top / entry};  // As for a folder that is missing.
       }
@@ -73,6 +73,7 @@ class Listings {
   }
 
  private:
+  Level rules_ = kNewestLevel;
   std::map<fs::path, std::vector<fs::path>> known_;
 };
 
@@ -136,7 +137,8 @@ void note_folders(const plant::Plant& plant, Revision& revision) {
   for (const fs::path& entry : entries_of(plant)) {
     if (!is_directory(entry)) continue;
     std::vector<std::string> files;
-    for (const fs::path& file : st::expand_folders({entry})) files.push_back(path_in(plant, file));
+    for (const fs::path& file : st::expand_folders({entry}, plant.rules))
+      files.push_back(path_in(plant, file));
     folders[path_in(plant, entry)] = std::move(files);
     for (const fs::path& project : st::twincat_projects_in(entry)) {
       std::string text = read_file(project, st::kMaxExportBytes);

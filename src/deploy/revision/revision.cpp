@@ -456,7 +456,7 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
     }
     const auto [list, is_new] = lists.try_emplace(controller.program_files);
     for (const fs::path& file :
-         is_new ? st::expand_folders(list->first) : std::vector<fs::path>()) {
+         is_new ? st::expand_folders(list->first, plant.rules) : std::vector<fs::path>()) {
       std::string& digest = digests[file];
       if (digest.empty()) {
         const std::string text = read_file(file, kMaxFileBytes);

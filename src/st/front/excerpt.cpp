@@ -39,10 +39,11 @@ std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
         throw CompileError{
             {file},
             "CODESYS's tasks are not supported by the rules of 0.7; give `vplc upgrade --commit` "
-            "first, or name the other files",
+            "first",
             true};
       }
       excerpts.push_back(read_codesys_tasks(source.text, file));
+      diagnostics.note_new_rule({file}, "the tasks here now decide what runs, and how often");
     });
     return excerpts;
   }

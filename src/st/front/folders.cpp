@@ -185,8 +185,13 @@ bool is_openplc_project(const fs::path& file) {
   return file.filename() == "project.json";
 }
 
-std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths) {
-  return expand_folders(paths, nullptr);
+std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths, Level rules) {
+  std::vector<fs::path> files = expand_folders(paths, nullptr);
+  // Release 0.7.0 passed these over in a folder, and its plants must keep their programs.
+  std::erase_if(files, [&](const fs::path& file) {
+    return rules < Level::k0_8 && is_application_file(file) && std::ranges::count(paths, file) == 0;
+  });
+  return files;
 }
 
 std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths,

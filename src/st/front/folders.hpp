@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/level.hpp"
+
 namespace vplc::st {
 
 /// A program file that vplc cannot read.
@@ -13,7 +15,8 @@ struct ForeignFile {
 
 /// Replaces each folder with the program files in it and below it, in order of their names.
 /// Throws InputError, also for a file that vplc cannot read unless `foreign` is there to take it.
-std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths);
+std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths,
+                                                  Level rules = kNewestLevel);
 std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths,
                                                   std::vector<ForeignFile>* foreign);
 

@@ -4,6 +4,7 @@
 
 #include "st/front/l5x/instructions.hpp"
 #include "st/front/l5x/values.hpp"
+#include "st/prescan.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -43,6 +44,10 @@ syntax::Pou fault_function(Project& project) {
   for (const char* input : {"Caller", "Kind", "Code"}) coder.declare(input, "DINT", Section::input);
   const Expression log = coder.name(fault_log(project).variable);
   const Expression stands = coder.code("_0.Kind <> 0 OR _0.Code <> 0", {log});
+  // All tasks share the record. If a slice ended here, another task's routine could clear this
+  // fault.
+  project.holds_tasks = true;
+  coder.put("_0 := _0 + 1;", {coder.name(kLogixHolds)});
   coder.put(
       "_0.Time := LDT_TO_LINT(CURRENT_LDT()) / 1000; _0.Kind := TO_INT(Kind); "
       "_0.Code := TO_INT(Code); _0.MajorEvents := _0.MajorEvents + 1; "
@@ -57,6 +62,7 @@ syntax::Pou fault_function(Project& project) {
   for (const auto& [key, program] : project.programs)
     run_if(coder.code("Caller = _0", {coder.number(program.number)}), program.fault_routine);
   run_if(stands, project.controller.fault_routine);
+  coder.put("_0 := MAX(_0 - 1, 0);", {coder.name(kLogixHolds)});
   coder.put(coder.assign(coder.name(kFault), coder.negated(stands)));
   syntax::Pou unit = coder.take_unit(PouKind::function, kFault);
   unit.result = {.names = {unit.name}, .type = {.name = {"BOOL", coder.here()}}};

@@ -107,6 +107,9 @@ void send(Lowering& at) {
   if (!at.is_rung()) refuse(at.here(), "MSG outside ladder is not supported; put it in a rung");
   const Value message = at.tag(0, "MESSAGE");
   at.project().uses.insert("LOGIX__MSG");
+  at.diagnostics().note_unconfirmed(at.here(),
+                                    "no recording confirms when MSG changes its bits, or its error "
+                                    "codes; test the code that reads them");
   at.put(at.is_prescan() ? "_0.FLAGS := _0.FLAGS AND 16#0300;" : "LOGIX__MSG(_0, _1);",
          {message.code, at.power});
 }

@@ -321,6 +321,9 @@ bool Project::is_running_version(pugi::xml_node rung, Position position) {
   diagnostics.warn(position, fmt::format("this is part of an online edit that is not assembled; as "
                                          "in its controller, it {}",
                                          runs ? "runs" : "does not run"));
+  diagnostics.note_unconfirmed(position,
+                               "no recording confirms which version of an edited rung runs; "
+                               "assemble or cancel the edits, and export again");
   return runs;
 }
 
