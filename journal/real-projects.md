@@ -76,7 +76,7 @@ A model tester then compared them with the copies of the manuals that a search f
 | Meaning | Source | Result |
 |---|---|---|
 | `SCL` | 1756-RM006, page 127 | Its limits, alarms and status agree |
-| `Tc2_System`, `Tc2_Utilities`, `Tc2_Math` | Beckhoff's pages. For `MEMCPY`, `MEMMOVE`, `FLOOR`, `CEIL` and three of the bit functions, only others' accounts of them | All agree. Two third parties give `MODTURNS(-400.56, 360)` as -1, but Beckhoff's example has -2, as vplc does |
+| `Tc2_System`, `Tc2_Utilities`, `Tc2_Math` | Beckhoff's pages. For `FLOOR`, `CEIL` and three of the bit functions only others' accounts of them, and for `MEMMOVE` only its declaration | All agree. Two third parties give `MODTURNS(-400.56, 360)` as -1, but Beckhoff's example has -2, as vplc does |
 | `Util` | WAGO's manual of that library | All agree |
 | `MSG` | 1756-RM003, page 157 | The bits and their meanings agree. Its timing and error codes were not found, so it is listed as unconfirmed |
 | Edited rungs | 1756-RM084, page 149 | The types agree. Which of them runs was not found, so they are listed too |
