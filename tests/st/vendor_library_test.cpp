@@ -11,11 +11,9 @@
 namespace vplc::st {
 namespace {
 
-using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Not;
 using testing::ThrowsMessage;
 
 const CompileOptions kOldRules{.dialect = {.rules = Level::k0_7}};
