@@ -77,9 +77,12 @@ With two standbys, the CPUs of the 10 ms lanes are two thirds full in a calm pla
 | No claim in a storm until three periods have passed | It wins where all stalls are short and dense, with 14,799 trips for 19,181 in one seed. Where some are long it has two to three times the trips. A lane cannot know which kind it is waiting out |
 | Putting off only the claims that are too late for the watchdog | The table has one of five settings. None was better overall |
 | A primary that waits two periods for its members, and one that votes no silent member out | Worse in eight columns of ten |
+| An overloaded primary fills no vacant second place | With hosts 1.3 times slower, 31,832 trips for 29,738, and twice the degraded scans. Each stall of its one standby is then a claim |
+| Its standbys neither compare scans nor send each other's frames | 30,358 for 29,738 |
+| An overloaded lane waits four periods before it claims | 27,773 for 29,738, which is not worth a rule |
 | Keeping a silent learner for longer, and asking at once after a takeover | No gain |
 
-[`amplified-storms.patch`](amplified-storms.patch) has the simulator's counts and bursts. `vplc simulate --disturb busy` has the third column's.
+[`amplified-storms.patch`](amplified-storms.patch) has the simulator's counts and bursts, and the trials in overload. `vplc simulate --disturb busy` has the third column's.
 
 ## Memory in a storm
 
@@ -88,6 +91,34 @@ The flight recorder took nearly all that a storm added: in a host of a small pla
 - Captures that wait for the disk had 56 MB beside the reels' 48. The two now share 72 MB.
 - A deposed primary has to undo its last scan, and then put its whole state on the tape: 80 KB, copied on the lane. Thousands of those a second made each tape grow to 16 MB, and pushed the scans before a trip off the reels.
   The tape now says that a scan was undone, and carries the usual changes. We did not build a limit on whole states instead, since it would leave gaps in just the captures that a storm causes.
+
+Those two were not enough. In 20 s of the storm at full size, the largest host had 267 MB with the first, and **331 MB with both.** We guessed that undone scans left holes in the heap,
+but cutting strips in place gave 219 and 234 MB in a small plant, for 217 and 217. The other suspect was a recorder that gets little CPU, since the heap keeps its peak:
+
+- A tape grew whenever it was full, also if only its reader was late. It now stays as it is once it has held half a second.
+- The recorder put all tapes onto the reels before it looked at its budget. It now looks after every 4 MB.
+
+Together they took that small plant from 247 to 226 MB, beside 40 busy processes, in one run each. MEMORY_AT_FULL_SIZE
+
+## Rough days, and no real-time priority
+
+These are from `bench/rough_day.py` at 2bcc8fac, on a quiet machine, with one run each. None had a wrong output.
+
+| | Trips | Longest gap at 2, 10 and 100 ms | The largest host, in MB |
+|---|---|---|---|
+| `noise` | 0 | 1.92, 1.51, 1.05 | 189 |
+| `hiccups` | 0 | 1.91, 1.57, 1.05 | 191 |
+| `brownout` | 0 | 1.79, 1.92, 1.11 | 189 |
+| `stalls` | 0 | 1.83, 1.50, 1.06 | 175 |
+| `pause`, with a median gap of 3.96 | 48,000 | 4.26, 1.74, 1.05 | 220 |
+| `crowded`, for 6 s | 1,455 | 3.60, 3.87, 1.06 | 226 |
+| `half`, for 6 s | 349 | 4.61, 1.59, 1.02 | 118 |
+
+Three hosts on four CPUs, beside 16 busy processes for 3 s, had no trip with real-time priority. Without it they had 109,853 before the rule and 76,188 with it, and in both runs gaps of up to three periods afterwards.
+
+**With no real-time priority, a drill on nearly full CPUs still does not become calm.** Thirty hosts at ten times the periods, on five or six CPUs, were in a storm from their start, with or without the rule. One such run had 123 controllers that released nothing in its last second.
+Their fields refused 84,000 to 129,000 frames for old inputs, so we take the simulated field to be what falls behind: it has a few threads among 90 lanes. But giving the hosts six more steps of `nice` did not help.
+On five CPUs, one run of the old build did not start, and neither did one of the new with real-time priority. Six such plants shared the machine, so they may simply have been too large.
 
 ## Planned work
 

@@ -19,6 +19,8 @@
 
 ## The lasting storm has no test
 
+It has one now. [Amplified storms](../amplified-storms.md) has its cause, the rule that ends it with real-time priority, and what is left. This section is the earlier search.
+
 [Real plants](../recovery.md) on nearly full CPUs have gone on claiming and tripping. We looked for that in the simulator, with the 36 controllers on four CPUs of `tests/sim/recovery_test.cpp`.
 The hosts were slowed 1.2 to 3 times, and one host, one CPU or all of them stood for five periods. Up to 2.2 times, the plant was calm again within 500 periods.
 From 2.4 the trips went on, but the same plant tripped with no stall too, given 5,000 periods. So a test there would show plain overload, and none was kept.

@@ -27,6 +27,8 @@ constexpr int kWritersNice = 15;
 /// A tape begins with room for each usual copy's state, and for so long of such scans.
 constexpr Duration kTimeOnTape = 500ms;
 constexpr std::size_t kUsualScanBytes = 512;
+/// The heap keeps its peak, so a long backlog must not get onto the reels all at once.
+constexpr std::size_t kMostUncheckedBytes = 4U << 20;
 constexpr Duration kPatienceWithDisk = 5s;
 
 }  // namespace
@@ -132,6 +134,7 @@ void Recorder::Parts::catch_up() try {
   const Instant now = os::now();
   const Duration calendar = os::calendar_now();
   follow_conditions(now);
+  std::size_t unchecked_bytes = 0;
   for (replica::Tape& tape : tapes) {
     tape.read([&](const replica::TapedScan& scan, ByteView bytes) {
       const auto found = tracks.find(scan.controller);
@@ -141,6 +144,9 @@ void Recorder::Parts::catch_up() try {
       if (!track.add(scan, {scan.scan.cycle, calendar + (scan.at - now), scan.whole, bytes}))
         tape.begin_anew();
       if (!had_scans && track.has_scans()) running.push_back(&track);
+      if ((unchecked_bytes += bytes.size()) < kMostUncheckedBytes) return;
+      unchecked_bytes = 0;
+      keep_to_budget();
     });
   }
   Track::News news;

@@ -44,5 +44,21 @@ TEST(Tape, AsksToBeReadLongBeforeItIsFullAndAfterItHasRefusedAScan) {
   EXPECT_TRUE(tape.is_filling());
 }
 
+TEST(Tape, GrowsForABusyWriterAndNotForALateReader) {
+  using namespace std::chrono_literals;
+  const auto room_after_overflows = [](Duration between_scans) {
+    Tape tape(0);
+    const Bytes tenth(Tape::kLeastBytes / 10);
+    int scans = 0;
+    for (int round = 0; round < 2; ++round) {
+      for (scans = 0; tape.append({.at = Instant(between_scans * scans)}, tenth);) ++scans;
+      tape.read([](const TapedScan&, ByteView) {});
+    }
+    return scans;
+  };
+  EXPECT_GT(room_after_overflows(10ms), 30);
+  EXPECT_LE(room_after_overflows(100ms), 10);
+}
+
 }  // namespace
 }  // namespace vplc::replica

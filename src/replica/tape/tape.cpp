@@ -16,6 +16,9 @@ constexpr std::uint64_t kSkip = UINT64_MAX;
 /// Most entries are shorter. Nothing has touched these lines for a whole turn of the ring.
 constexpr std::size_t kBytesFetchedAhead = 8 * kCacheLineBytes;
 constexpr std::size_t kReadersLead = 2048;
+/// A tape that has held so much was long enough. Its reader is short of CPU, and memory would not
+/// mend that.
+constexpr Duration kLongEnough = std::chrono::milliseconds(500);
 
 constexpr std::size_t whole_heads(std::size_t bytes) {
   return (bytes + sizeof(Head) - 1) / sizeof(Head) * sizeof(Head);
@@ -78,6 +81,8 @@ void Tape::read(const std::function<void(const TapedScan&, ByteView)>& take) {
   const bool has_moved = longer_ && ring.next == nullptr;
   const std::size_t begin = ring.read;
   const std::size_t end = ring.written;
+  Instant first = kNever;
+  Instant last = Instant::min();
   for (std::size_t done = begin; done < end;) {
     Head head;
     const std::uint8_t* const entry = &ring.bytes[ring.read_at];
@@ -85,7 +90,11 @@ void Tape::read(const std::function<void(const TapedScan&, ByteView)>& take) {
     const std::size_t left = ring.bytes.size() - ring.read_at;
     const std::size_t size = head.size == kSkip ? left : sizeof head + whole_heads(head.size);
     if (left > kReadersLead) prefetch(entry + kReadersLead, std::min(size, kReadersLead));
-    if (head.size != kSkip) take(head.scan, {entry + sizeof head, head.size});
+    if (head.size != kSkip) {
+      take(head.scan, {entry + sizeof head, head.size});
+      first = std::min(first, head.scan.at);
+      last = std::max(last, head.scan.at);
+    }
     ring.read_at = size < left ? ring.read_at + size : 0;
     ring.read.store(done += size, std::memory_order_release);
   }
@@ -94,7 +103,12 @@ void Tape::read(const std::function<void(const TapedScan&, ByteView)>& take) {
     return read(take);
   }
   const std::size_t size = ring.bytes.size();
-  if (longer_ || size == kMostBytes || (!ring.refused && end - begin < size / 4 * 3)) return;
+  const bool was_full = end - begin >= size / 4 * 3;
+  if (longer_ || size >= kMostBytes || (!ring.refused && !was_full)) return;
+  if (was_full && last - kLongEnough >= first) {
+    ring.refused = false;
+    return;
+  }
   longer_ = std::make_unique<Ring>(size * (ring.refused ? 4 : 2));
   ring.next = longer_.get();
 }
