@@ -98,7 +98,7 @@ but cutting strips in place gave 219 and 234 MB in a small plant, for 217 and 21
 - A tape grew whenever it was full, also if only its reader was late. It now stays as it is once it has held half a second.
 - The recorder put all tapes onto the reels before it looked at its budget. It now looks after every 4 MB.
 
-Together they took that small plant from 247 to 226 MB, beside 40 busy processes, in one run each. MEMORY_AT_FULL_SIZE
+Together they took that small plant from 247 to 226 MB, beside 40 busy processes, in one run each. They were not measured at full size.
 
 ## Rough days, and no real-time priority
 

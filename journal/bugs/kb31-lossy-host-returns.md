@@ -10,3 +10,4 @@
 - **What failed.** To go by a member's 16 lapses in 64 scans: a lossy one is voted out long before. To wait for two or three failures in a row only let it back as often. To count only a failure beside a prompt copy missed a lone standby's (`grey` 75000180).
 - **Open.** Where all hosts are shunned already, it still comes back early on in a third of the histories, as the heir or to an owner that has yet to blame it. In 7 of 200 it does after 4 s, when its fault is forgotten. `KnownBugPlacement.ALossyHostDoesNotBecomeAStandbyAgainEvenOnce`.
   Only a trial for every seat would help. [That was tried](../lag.md), and leaves places vacant under noise.
+  For a second after all usual hosts have stalled, [no seat is blamed](../amplified-storms.md#the-rule), so it can stay for that long. `IsKeptOut...` fails in 3 seeds of 400, one of them for that reason.
