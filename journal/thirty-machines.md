@@ -49,11 +49,12 @@ The 30 ms of 0.4.0 were on a quieter day, with pauses of 63 and 74 ms. These run
 ## Where the time goes
 
 This is the run that held. A machine has finished a phase when the last of its controllers has. Each kill counts once for each host that took over from it.
+The limits are estimates. Of the last column, the slow machines and the stall are measured, and the rest is inferred.
 
 | Phase, at 100 ms | The limit, ms | Half | 90% | The last | Why the last was last |
 |---|---|---|---|---|---|
 | Start: the process runs | 30, to load 22 MB | 106 | 247 | 263 | A slower machine |
-| Start: its primaries have all standbys | 300: three periods to admit couplers. The 3.9 MB of states take 100 of those | 846 | 1,107 | 1,630 | The same three machines. Those that start at 400 ms need 1,200 for their three periods |
+| Start: its primaries have all standbys | 300: three periods to admit couplers. The 3.9 MB of states take 100 of those | 846 | 1,107 | 1,630 | The same three machines. |
 | Takeover: from the death to outputs of a new primary | 50 to 150, since the next scan is not due before | 122 | 144 | 154 | The kill came just after a scan |
 | The same, as a controller's gap | 100 | 104 | 108 | 121 | Three round trips on a busy tunnel |
 | Re-protection: both standbys are back | That takeover, and 15 to send seven images at 300 Mbit/s | 196 | 264 | 300 | The same kills. The hosts' log, which timed this, looks only every 100 ms. By the drill's own count the longest took 124 ms |

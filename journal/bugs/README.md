@@ -71,6 +71,7 @@
 
 ### Status and history
 
+- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 
 ### Takeovers

@@ -21,12 +21,21 @@ constexpr int kFewHosts = 8;
 constexpr Duration kRestPerHost = std::chrono::milliseconds(200);
 constexpr Duration kLongestRest = std::chrono::minutes(1);
 
+/// While many hosts start, some are too busy to answer. Surveys would add to that, and then find
+/// controllers lost that have yet to run.
+Duration time_to_start(const plant::Plant& plant) {
+  constexpr std::ptrdiff_t kHostsThatStartAtOnce = 32;
+  const std::ptrdiff_t more = std::ssize(plant.hosts) - kHostsThatStartAtOnce;
+  return std::clamp(more * kRestPerHost / 2, Duration(), kLongestRest / 2);
+}
+
 }  // namespace
 
 Recorder::Recorder(History& history, const deploy::Installer& installer)
     : history_(history),
       installer_(installer),
       revision_(installer.number() - (installer.began_with_news() ? 1 : 0)),
+      rest_until_(os::now() + time_to_start(*installer.plant())),
       writer_(deploy::repeat(kEvery, [this] { history_.tidy(); })),
       surveyor_(deploy::repeat(kEvery, [this] { look_for_losses(); })),
       copier_(keep_copying(
