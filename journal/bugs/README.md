@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 70
+## Open: 71
 
 ### Access
 
