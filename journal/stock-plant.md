@@ -8,7 +8,7 @@ The hosts did not answer because their real-time threads left no CPU for the API
 
 | Cause | Rule now |
 |---|---|
-| One packet that was a fifth of a period late made three hosts connect to all of that controller's adapters, up to nine times in 2 s for each adapter | An urgent round takes two silent adapters, two sound ones, and any that a seat has missed. A controller's adapters share five ever less sensitive rounds. One late packet counts for nothing while others are heard |
+| One packet that was a fifth of a period late made three hosts connect to all of that controller's adapters, up to nine times in 2 s for each adapter | An urgent round takes two silent adapters that are in service, two that are not (in one sample, five that were switched off hid a cut from the primary 7 times in 8), two sound ones, and any that a seat has missed. A controller's adapters share five ever less sensitive rounds. One late packet counts for nothing while others are heard |
 | Connections were opened between one controller's step and the next, at any rate | They wait for a gap of 150 µs before the thread's next frames, and come at two a second for each of its devices (`device/leisure.hpp`) |
 | The alarm that empties late packets stayed set, so it rang after every scan's outputs. And one of 15 adapters is always a little late, which earned another wake-up | The alarm is cleared after a batch, and a late input waits for the next read |
 | Two missing packets sent ARP to the whole network, and each host copied every ARP packet to a socket for each of its controllers | Once a connection has lasted for `watchdog`, ARP waits for a third of that. The sockets have a filter |

@@ -11,6 +11,7 @@ Line line_of_adapters(std::uint64_t seed = 1) {
     IoMap& io = controller.io;
     for (std::uint32_t number = 2; number < kAdapters; ++number) {
       io.couplers.push_back({.inputs = {2 + number, 1}, .watchdog = 6 * kPeriod});
+      io.couplers.back().hold_inputs = true;
       io.devices.push_back({.coupler = number, .poll = kPeriod});
     }
     for (DeviceMap& device : io.devices) device.enip.emplace();
@@ -58,6 +59,18 @@ TEST(AdapterPaths, APrimaryThatIsCutFromAnyOfThemHandsOver) {
     line.world.run_for(5s);
     for (std::size_t number = seed - 1; number < (seed % 2 == 0 ? seed : kAdapters); ++number)
       line.device(number).cut_from = bit(0);
+    line.world.run_for(200ms);
+    EXPECT_EQ(line.primary(), 1) << "seed " << seed;
+    EXPECT_LE(line.longest_gap(), 3) << "seed " << seed;
+  }
+}
+
+TEST(AdapterPaths, ThoseThatAreSwitchedOffHideNoCutFromThePrimary) {
+  for (std::uint32_t seed = 1; seed <= 6; ++seed) {
+    Line line = line_of_adapters(seed);
+    for (std::size_t number = 2; number < kAdapters; ++number) line.device(number).cut_from = 7;
+    line.world.run_for(5s);
+    line.cut_from_devices(bit(0));
     line.world.run_for(200ms);
     EXPECT_EQ(line.primary(), 1) << "seed " << seed;
     EXPECT_LE(line.longest_gap(), 3) << "seed " << seed;

@@ -274,6 +274,7 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
   reading_.steady = link_->readings == kReadingsToReturn && !link_->is_late &&
                     (is_only_read || !proof_.keeps_out());
+  if (reading_.steady) proof_.forgo_trial();
   reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link_->may_be_on();

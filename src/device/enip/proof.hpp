@@ -29,6 +29,8 @@ class Proof {
   [[nodiscard]] bool holds_packets() const { return is_first_question_ || is_on_trial(); }
   /// The connection is being left to time out.
   [[nodiscard]] bool is_on_trial() const { return trial_ends_at_ != kNever; }
+  /// It may be in service already, so a timeout would trip it.
+  void forgo_trial() { trial_timeout_ = {}; }
   /// A packet has left in run mode. It `drives` if it had the program's outputs.
   void note_packet(bool drives, Instant now);
   /// Whether inputs that came after that time show that the connection has had a packet.

@@ -149,7 +149,9 @@ void DevicePaths::choose_devices(bool is_routine) {
     asked_ = devices_ | doubted_;
   } else {
     asked_ = is_routine ? choose_for_routine() : some_of(devices_ & ~doubted_, kSample, first);
-    asked_ |= some_of(doubted_, kSample, first) | (missed_ & devices_);
+    // Those that are switched off must not crowd out one that a swap could still save.
+    const CouplerSet at_stake = some_of(doubted_ & valid_, kSample, first);
+    asked_ |= at_stake | some_of(doubted_ & ~valid_, kSample, first) | (missed_ & devices_);
   }
   const CouplerSet sound = asked_ & devices_ & ~doubted_;
   to_prove_ = some_of(sound, kMostProofsOfATest, first) | (missed_ & sound);

@@ -1,6 +1,6 @@
 """What a successor makes of an adapter's status, when it has to open a connection."""
 
-from adapter_line import AdapterLine
+from adapter_line import AdapterLine, adapter_table
 from devices import test_firewall
 from stock_line import HOSTS
 
@@ -55,3 +55,19 @@ class Mute(test_firewall.Firewall):
         times = {event["event"]: event["time"] for event in reversed(self.motor_events())}
         self.assertLess(times["timed out"], times["opened"] + 10)
         self.assertNotIn("timed out", [event["event"] for event in self.valves_events()])
+
+
+class MuteAndAdded(AdapterLine):
+    quirks = "no-status"
+    watchdog_ms = 1000
+
+    def test_one_that_a_deploy_has_put_in_service_is_not_left_to_time_out(self):
+        self.quirks = "mute"
+        _, events = self.start_adapter(2)
+        self.rewrite_plant(self.plant.read_text()
+                           + adapter_table("added", 2, keys="stay_safe = true"))
+        self.run_vplc("deploy", self.plant)
+        goal = self.count("valves") + 60
+        self.wait_for(lambda: self.count("valves") > goal, "scans")
+        self.assertNotIn("left to time out", self.last_words(1_000_000))
+        self.assertIn("outputs", [event["event"] for event in events()])
