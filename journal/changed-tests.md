@@ -747,3 +747,30 @@ A model that wrote none of these changes read each difference from e48a9027, and
 |---|---|
 | Shared frames are judged at 20 and 100 ms, and rings of held links run under the rules of 0.7 | As strict, and narrower |
 | The mutants, the `Steward` fixture, the upgrade's cases under the scheduler, and two tests of Logix | As strict |
+
+## Live settings, many tags, slices and trusted disks, by a second reader
+
+A model that wrote none of these changes read each difference from ff768755.
+
+| Change | Verdict of a model tester |
+|---|---|
+| The tests of 100,000 tags and 2 MB have 250,000 and 16 MB | As strict for level 0.8. **The old limits hold until the commit, and had lost their test.** `ExposedLimits.AreThoseOfTheEarlierReleaseUntilTheCommitOfAnUpgrade` has them |
+| `AbsentHost.AnotherMayBeAbsentAtEachRestart` went from three hosts to five | **Narrower with no reason,** so it has both now |
+| Three `AbsentHost` tests of a clean start went from one standby to two | **Narrower with no reason,** so they have both now |
+| Other tests of three or four hosts with one absent set `trust_disks` | As strict for that setting. New tests demand the wait without it |
+| `NoneIsVouchedFor...` no longer puts an old disk back | Gone with its mechanism. An untrusted disk is now refused whatever its age |
+| `ItWaitsForHostsThatBootMinutesApart`, `test_runs`, `wait_without_host3` and `test_one_disk` wait for every host again | As strict as in 0.7.0 |
+| `FirstStart.ASlowDiskOnlyDelaysIt` waits 1 ms after the wipe | Stricter than the expected failure. No disk is wiped while a datagram is in flight |
+| `spec/absent` is rewritten | Stricter in its promise, since no lost write is excused. **Narrower in its searches:** none that must hold has four seats, or a clean end with five |
+| `Lead.APrimaryThatIsBackFromASharedStallHasTimeForItsBacklog` has lanes that spin | **Weaker, with a reason.** A lane that sleeps through a shared stall cannot tell it from its primary's own, and may now take over needlessly. No test has that case |
+| `DetectorTest.ALaneThatStalledWaitsForABacklogButOnlyThatOfAPartnerAtWork` | As strict, for the rule that replaced the old one |
+| Two expected failures search 130 seeds, and both directions of a cut | Each still shows its bug. But nothing holds the gain: the first ten seeds, and the cut from 0 to 1, may fail again unseen |
+| Tests that need a new run add `--rebalance` or a model's seed | As strict. They still meet a new run, and `test_settings` has the stopped controller that gets none |
+| Tests copy the base file, pull with `--keep`, or deploy with `--overwrite` | As strict. They follow a refusal that is new and has its own test |
+| `test_line` expects no refusal for a vital link | Stricter where the link now changes live. **Of the refusals that remain, only a stopped sender had a test of real processes.** `test_added_links` now has a variable that goes with its link |
+| `reshaping_test` reads `preferred()[0]`, and `healing_test` another message | As strict |
+| Two expected failures left `test_revisions` | Stricter. Both pass, and the new host must get a copy |
+| `OneRunListsAllThatIsNotSupported` and `diagnostic_test` have other examples | As strict. The old examples run now, and the assertions are the same |
+| `test_forecast` gives the overrunning task a `SLICE` that holds it whole | As strict, and the task in slices has a new test |
+| `Machine` replays no scan that ran a slice | As strict for any other scan. The listing gives up on such a scan too, and marks and both builds are still compared |
+| `generate_test` demands four free seats for stock devices, in place of the first three of the couplers' plant | Gone with its feature. It no longer says which hosts |

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 71
+## Open: 72
 
 ### Access
 
@@ -14,6 +14,7 @@
 
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
+- [Many exposed tags go stale on hosts that are short of CPU](many-tags-on-busy-hosts.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 

@@ -62,15 +62,18 @@ TEST(AbsentHost, ARestartKeepsEveryWriteWhicheverItIs) {
 }
 
 TEST(AbsentHost, AnotherMayBeAbsentAtEachRestart) {
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    Scenario plant(plant_of(5, true), seed);
-    for (std::uint32_t round = 1; round <= 4; ++round) {
-      plant.world.run_for(1s);
-      write(plant, round);
-      black_out(plant);
-      start_all_but(plant, bit(plant.world.random().below(5)));
-      ASSERT_TRUE(runs_within(plant, 5s)) << seed << " " << round;
-      ASSERT_EQ(read_tag(plant.world, 0, "BatchTarget"), round) << seed;
+  for (const std::uint32_t hosts : {3, 5}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      SCOPED_TRACE(testing::Message() << hosts << " hosts, seed " << seed);
+      Scenario plant(trusted(plant_of(hosts, true)), seed);
+      for (std::uint32_t round = 1; round <= 4; ++round) {
+        plant.world.run_for(1s);
+        write(plant, round);
+        black_out(plant);
+        start_all_but(plant, bit(plant.world.random().below(hosts)));
+        ASSERT_TRUE(runs_within(plant, 5s)) << round;
+        ASSERT_EQ(read_tag(plant.world, 0, "BatchTarget"), round);
+      }
     }
   }
 }
@@ -162,9 +165,9 @@ TEST(AbsentHost, ARestartWaitsForTheOneThatTheOthersLeftRunning) {
 }
 
 TEST(AbsentHost, ItMayBootAtAnyMomentOfTheStart) {
-  for (const bool is_clean : {false, true}) {
+  for (const auto& [is_clean, standbys] : {std::pair(false, 1U), {true, 1U}, {true, 2U}}) {
     for (std::uint64_t seed = 1; seed <= 60; ++seed) {
-      Scenario plant(is_clean ? plant_of(3, false, 2) : trusted(plant_of(3, true)), seed);
+      Scenario plant(is_clean ? plant_of(3, false, standbys) : trusted(plant_of(3, true)), seed);
       write(plant, 222);
       if (is_clean) {
         ASSERT_TRUE(plant.world.stop_cleanly());
@@ -184,14 +187,14 @@ TEST(AbsentHost, ItMayBootAtAnyMomentOfTheStart) {
 }
 
 TEST(AbsentHost, ACleanStartOfThreeGoesOnIfTheCouplersStayedOnOrDisksAreTrusted) {
-  for (const bool trusts : {false, true}) {
+  for (const auto& [trusts, standbys] : {std::pair(false, 1U), {false, 2U}, {true, 1U}}) {
     for (const std::uint32_t absent : {0, 1, 2}) {
-      Scenario plant(trusts ? trusted(plant_of(3)) : plant_of(3, false, 2));
+      Scenario plant(trusts ? trusted(plant_of(3)) : plant_of(3, false, standbys));
       write(plant, 222);
       ASSERT_TRUE(plant.world.stop_cleanly());
       if (trusts) plant.machine().reboot();
       start_all_but(plant, bit(absent));
-      ASSERT_TRUE(runs_within(plant, 5s)) << trusts << absent;
+      ASSERT_TRUE(runs_within(plant, 5s)) << trusts << standbys << absent;
       EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
       EXPECT_EQ(plant.world.status(0).lost_scans, 0U);
       EXPECT_FALSE(plant.world.status(0).unattended);
@@ -200,8 +203,9 @@ TEST(AbsentHost, ACleanStartOfThreeGoesOnIfTheCouplersStayedOnOrDisksAreTrusted)
 }
 
 TEST(AbsentHost, AnOldDiskBesideItStartsNoEarlierRun) {
-  for (const bool couplers_stay_on : {false, true}) {
-    Scenario plant(plant_of(3, true, 2));
+  for (const auto& [couplers_stay_on, standbys] :
+       {std::pair(false, 1U), {true, 1U}, {false, 2U}, {true, 2U}}) {
+    Scenario plant(plant_of(3, standbys == 2, standbys));
     plant.world.excuse_deadlines();
     ASSERT_TRUE(plant.world.stop_cleanly());
     const Disk::Contents old = plant.host(1).disk().contents();

@@ -69,16 +69,17 @@ TEST(JudgeWrite, APrimaryThatIsBehindTakesOnlyTheRunningRevisionsWord) {
 
 class ExposedLimits : public plant::Scratch {
  protected:
-  void check(const std::string& declaration, const std::string& tags) {
+  void check(const std::string& declaration, const std::string& tags, Level rules = Level::k0_8) {
     write_file(folder_ / "p.st", fmt::format("PROGRAM P VAR {}; END_VAR END_PROGRAM", declaration));
-    check_programs(
-        described("host = {name = 'a', address = '127.0.0.1:4000'}\nmqtt = {broker = 'mqtt://b', "
-                  "group = 'g'}\n"
-                  "[[expose]]\ntag = [" +
-                  tags +
-                  "]\n[[controller]]\nname = 'p'\nperiod = '50ms'\nprogram = 'p.st'\n"
-                  "[[controller.segment]]\naddress = '127.0.0.1:5000'\ncouplers = [{inputs = 2, "
-                  "outputs = 2}]\n"));
+    const std::string text =
+        "host = {name = 'a', address = '127.0.0.1:4000'}\n"
+        "mqtt = {broker = 'mqtt://b', group = 'g'}\n[[expose]]\ntag = [" +
+        tags +
+        "]\n[[controller]]\nname = 'p'\nperiod = '50ms'\nprogram = 'p.st'\n"
+        "[[controller.segment]]\naddress = '127.0.0.1:5000'\n"
+        "couplers = [{inputs = 2, outputs = 2}]\n";
+    check_programs(plant::load_text(folder_ / "plant.toml", text, plant::every_controller,
+                                    plant::resolve_by_system, rules));
   }
 };
 
@@ -112,6 +113,16 @@ TEST_F(ExposedLimits, WhatNoSubscriptionCanServeIsRefused) {
   std::string tags;
   for (int at = 0; at < 66'000; ++at) tags += fmt::format("'p.{}[{}]',\n", name, at);
   EXPECT_THAT([&] { check(name + " : ARRAY[0..66000] OF SINT", tags); }, plant::refuses("16 MB"));
+}
+
+TEST_F(ExposedLimits, AreThoseOfTheEarlierReleaseUntilTheCommitOfAnUpgrade) {
+  const auto expose = [&](const std::string& name, int count) {
+    std::string tags;
+    for (int at = 0; at < count; ++at) tags += fmt::format("'p.{}[{}]',\n", name, at);
+    check(fmt::format("{} : ARRAY[0..{}] OF SINT", name, count), tags, Level::k0_7);
+  };
+  EXPECT_THAT([&] { expose(std::string(100, 'A'), 20'000); }, plant::refuses("2 MB"));
+  EXPECT_THAT([&] { expose("A", 100'001); }, plant::refuses("at most 100000"));
 }
 
 class ExposedPatterns : public plant::Scratch {

@@ -47,6 +47,15 @@ class AddedLinkTest(PlantCase):
         self.wait_for_state("protected", ["line"])
         self.assertIn("No changes", self.run_vplc("deploy", self.plant).stdout)
 
+    def test_a_vital_link_does_not_go_in_one_deploy_with_its_senders_variable(self):
+        unlinked = self.plant.read_text()
+        self.add('[[link]]\nfrom = "guard.Open"\nto = "line.Blocked"\nwatchdog = "20s"\n')
+        self.up()
+        self.rewrite_plant(unlinked)
+        (self.folder / "line.st").write_text(PROGRAM.format("Blocked").replace("Open", "Ajar"))
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("line would run on an old value", refusal)
+
     def test_check_and_deploy_refuse_a_ring_until_a_link_says_what_to_begin_with(self):
         self.up()
         self.add(LINK.format("line", "guard.Blocked") + LINK.format("guard", "line.Blocked"))
