@@ -68,7 +68,7 @@ So the undisturbed rounds give 0.30 to 0.31 at 10 ms through the switch, 0.24 on
 With none of the five changes an exchange took 48, 55 and 45. Each alone gave: no waking for inputs 24, 28, 25; only due controllers 38, 39, 37; no visits 42, 43, 44; no ring 46, 46, 45; `sendmmsg` 44, 48, 45.
 
 Four deaths among the 900 adapters gave gaps of **2.16, 2.21 and 2.22**, with no trip and no wrong value, so two periods are missed.
-**3,000 adapters of the reference mix on ten hosts did not start, in any of three tries:** most hosts did not answer. That is not traced.
+**3,000 adapters of the reference mix on ten hosts did not start, in any of three tries:** most hosts did not answer. [A later page](stock-plant.md) traces that.
 
 ## Modbus
 

@@ -24,3 +24,8 @@ The first plan was to turn it on for every adapter with a `latch`, and to fall b
 A lost pulse is at least told. So the engineer states it.
 
 It also costs each of the other hosts a packet for each of the adapter's, though they wake only ten times a second to read them.
+
+## Checks
+
+`test_overheard.py` sends a pulse of two packets while the primary is frozen, and more during a drain, and counts each once.
+OpENer took the multicast connection and kept it through 100 deaths at 50 ms, and no takeover set status bit 4. Its machine needed a route for 224.0.0.0/4. Without one no inputs came, and the alarm said so.

@@ -26,6 +26,45 @@ Outputs leave at 0.7 periods, not 0.65. At 2 ms that is also when inputs are rea
 
 With 225 adapters of the mix through the switch, the first step took an exchange from 28.7 µs to 14.4 and 21.2. Both builds were overloaded there. The steps within a row were not measured apart.
 
+## At full size
+
+These ran on three virtual AMD EPYCs of 32 CPUs, with the RPI equal to the period. Each row is one run. Hosts, the simulator, the switch and the checker share the machine. "Taken" is the time for which other tenants held its CPUs.
+
+| Plant | Start | Kills | Trips | Longest gaps, fastest period first | µs an exchange, host and simulator | Taken |
+|---|---|---|---|---|---|---|
+| 3,000 on loopback, with only the first step above | Barely, in 31 s | | | | 22 and 9 | 163 s |
+| The same with both steps, and 11 CPUs each for drivers and simulator. Two runs | Once barely, once not | | | | 16 and 10 | 10 s, 61 s |
+| **The same with about 14 and 8, as built** | 2.3 s | 20 | **2,102** | 6,239, 31, 2.20 | 12.0 and 7.4 | 20 s, with 35 stops of the machine |
+| 3,000 at `--stretch 2`, through the switch. Two runs | 3.4 s, 2.6 s | 3 | 1, 12 | 23.4, 2.23, 2.01; and 15.0, 2.04, 1.97 | 28 and 19; 25 and 17 | 20 s, 4 s |
+| 9,000 at `--stretch 5`, on loopback | 6.8 s | 2 | 0, and 47 in the start | 3.64, 2.27, 1.66 | 13.9 and 8.7 | 1 s |
+| **The same** | 7.0 s | 20 | **477** | 32, 3.02, 1.76 | 15.8 and 8.4 | 90 s |
+| 9,000 at `--stretch 5`, through the switch. Three runs | **None** | | | | About 26 and 16 | 2 to 98 s |
+| 315 at 2 ms on three hosts, through the switch. Three runs | 0.8 s | 6 to 8 | 17, 0, 4 | 30.9, **4.31**, 30.8 | 19.6, 15.5, 15.5 for hosts | 9 s, none, 3 s |
+
+No run had a wrong output or a wrong order. A run of 3,000 at `--stretch 5` was ended by its script's time limit, and left no figures.
+
+So both sizes start and outlive 20 kills, but **neither did so without trips.** The longest gaps of the runs with 20 kills lie in stalls of the simulator and of several hosts at once.
+What stands in the way is the machine: 3,000 adapters keep 7 CPUs spinning in lanes, and 7 to 8 in device threads and 5 in the simulator. Through the switch the last two nearly double. A profile of 9,000 there had 26% of all CPUs' time in `sendmmsg`, where the switch and the receiver's kernel run.
+A real plant has a machine for each host and no simulator. To show that needs simulated devices in a drill on several machines, which is not built.
+
+The gap of 6,239 periods is 12.5 s. By reading, an adapter that trips again, or changes hosts, within 12.5 s of a new connection then waited until that was proven. It now returns once it has outlived its timeout on safe values. That was not run at full size.
+
+## A death
+
+900 adapters at 10 ms on three hosts, through the switch, with six kills in a run. Most victims had 30 primaries and 450 adapters. The builds took turns.
+
+| | Longest gap | Trips | Unprovoked takeovers | Taken |
+|---|---|---|---|---|
+| Before | 3.82, 34.7 | 0, 445 | 65, 67 | Up to 10 s, 4 s |
+| With the rules above | 3.31, 2.20 | 0, 0 | 0, 0 | 19 s, 8 s |
+| **And fills wait for 1.5 periods** | 3.10, **2.04** | 0, 0 | 0, 0 | 3 s, 2 s |
+
+Two runs of the middle row on other machines, with eight kills, gave 2.69 and 2.89 with almost nothing taken. So two periods are still missed. The arithmetic gives 1.65, which is what periods of 500 ms show.
+A trace showed 1.1 to 1.5 ms from a claim to its first scan, and 0.7 more to its outputs. With one standby, every controller that had any copy on the dead host must claim, and then fill a new standby with 64 KB. Each fill began 3 ms after its own claim, amid the claims of controllers with later phases.
+The last row gains in both pairs, but other tenants also took less from it, so the gain is likely and not shown. It leaves a controller `degraded` for 1.5 periods longer, and at most 30 ms.
+
+With 1% and with 5% of one host's packets lost for 18 s, neither 90 adapters nor 90 Modbus devices at 20 ms tripped. Their longest gaps were 2.91 to 3.11.
+
 ## Wrong guesses, and what was not built
 
 - The first pace was 500 connections a second for each thread. A plant has a hundred threads, so that was no limit: 3,000 adapters still got 20,000 to 40,000 a second. And it was too few for one thread with a thousand slow devices.
