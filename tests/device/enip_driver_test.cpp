@@ -135,6 +135,17 @@ TEST_F(EnipDriver, CallsAnAdapterSafeOnlyOnceItHasOutlivedItsTimeoutOnSafeValues
   }
 }
 
+TEST_F(EnipDriver, LetsAnAdapterReturnAfterItsTimeoutThoughItMayHoldAnEarlierConnectionsOutputs) {
+  constexpr std::size_t kMayHold = 22;
+  memory[kMayHold] = 1;
+  take_over();
+  exchange(Writing::safe);
+  EXPECT_FALSE(reading.is_reopened);
+  for (const Instant end = now + 2 * connection.timeout(); now <= end;) exchange(Writing::safe);
+  EXPECT_TRUE(reading.is_reopened);
+  EXPECT_FALSE(reading.is_safe());
+}
+
 TEST_F(EnipDriver, GoesByTheIntervalThatWasGranted) {
   const std::uint32_t granted = 3 * kRpi / 1us;
   std::memcpy(&memory[16], &granted, sizeof granted);

@@ -278,6 +278,9 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link_->may_be_on();
+  // That is as good as a new connection. To be sure of safe values may take 12.5 s more, for which
+  // a second trip or a takeover would otherwise keep the line standing.
+  if (link_->heard_after >= link_->clear_from) reading_.is_reopened = true;
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
   listener_.on_reading(reading_);
   if (link_->readings == kReadingsToReturn) tell_of_service(now);

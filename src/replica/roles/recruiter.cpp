@@ -17,6 +17,7 @@ constexpr Duration kLongestSurveyInterval = 4s;
 constexpr std::int64_t kMostStepsAtRest = 5;
 /// How long a copy that is being filled may be silent before another is tried.
 constexpr int kLearnerPatiences = 3;
+constexpr Duration kLongestWaitForClaims = 30ms;
 constexpr std::uint32_t kMostFailedTrials = 12;
 constexpr std::uint32_t kProofScans = 2;
 constexpr int kMostProofPeriods = 8;
@@ -27,6 +28,10 @@ Recruiter::Recruiter(Copy& copy, Group& group, bool swapped, Instant now)
     : copy_(copy), group_(group), began_(now), survey_at_(now) {
   // The first moments belong to the outputs, and most partners are back before they end.
   if (!group.sealed()) survey_at_ += copy.context.timing.patience / 2;
+  // With stock devices a death takes a claim and a fill from each controller that it strikes. The
+  // claims are spread over a period, and the early fills would delay the late ones.
+  if (!swapped && !group.sealed() && copy.context.devices != nullptr)
+    survey_at_ += std::min(copy.context.timing.period * 3 / 2, kLongestWaitForClaims);
   // The third copy of the last epoch has little to catch up on.
   const SeatIndex fellow = std::exchange(copy.fellow, wire::kNoSeat);
   if (fellow != wire::kNoSeat && wanted() > 1 && !is_closed(fellow)) recruit(fellow, now);
