@@ -25,6 +25,9 @@ With five seats, half are three, and a write needed their answers already. It no
 
 The price with five seats is that a write stays unconfirmed while only two disks work, where 0.7.0 confirmed it after 250 ms. That takes three hosts dead or with failed disks, of five, and four of six.
 
+A model tester found that such a write had been refused already where the hosts are dead. What was new there is that `vplc stop` of a controller that may restart took 10 s, exited with 1, and said nothing of the outputs.
+It now exits with 3 and names the remedy. A start, force or reset acts at once, but still takes 10 s to say that its outcome is unknown.
+
 Three more holes of the same kind closed with it.
 
 | Hole | Now | Model |

@@ -62,3 +62,5 @@ A cut-off primary had run ahead at its own witness, and the code, which looks on
 
 The price is in a second death on three hosts, within half a second of the first. A primary used to outlive that of its last partner, alone, and now it needs a resume. Its stock devices dropped out either way.
 The second rule also made a cut-off primary's promise reach the new primary sooner. A claim could then begin just after a record had left, and degrade a scan, so it now waits for that record's acknowledgement.
+
+A model tester measured that price on real processes, with no couplers and a period of 100 ms. With the standby and then the third host dead 0.15 or 0.3 s apart, release 0.7.0 ran on, and this one needs a resume. In the other order both do, and from 0.6 s on neither does.

@@ -51,6 +51,18 @@ client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
           .overtaken = true};
 }
 
+client::Reply not_saved(SeatVisit& visit) {
+  const plant::Controller& controller = visit.controller();
+  client::Reply reply{
+      .result = client::Result::unknown,
+      .message = controller.name + " has taken the change, but a disk has not confirmed it"};
+  if (std::ssize(controller.seats) < replica::kFewestSeatsToSpareOne) return reply;
+  reply.message += ". If fewer than three of its hosts have a working disk, bring another back";
+  // Such a stop may wait for as long as hosts are down, and its sender must hear of the outputs.
+  reply.unsaved = visit.call().verb == client::Verb::stop && controller.restarts_unasked;
+  return reply;
+}
+
 }  // namespace
 
 client::Reply describe_failure(SeatVisit& visit, const replica::Request& request, Outcome outcome) {
@@ -71,8 +83,7 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
     case Outcome::timed_out:
       return failure(unconfirmed, "did not confirm the call in time");
     case Outcome::not_saved:
-      return failure(client::Result::unknown,
-                     "has taken the change, but a disk has not confirmed it");
+      return not_saved(visit);
     case Outcome::expired:
       return expired();
     case Outcome::passed:

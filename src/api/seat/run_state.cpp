@@ -153,7 +153,7 @@ client::Reply start_or_resume(SeatVisit& visit) {
 /// It reads nothing first, so that it enters the very next scan.
 client::Reply stop(SeatVisit& visit) {
   client::Reply reply = visit.change({}, RunCommand::stop);
-  if (!reply.done()) return reply;
+  if (!reply.done() && !reply.unsaved) return reply;
   const auto is_undone = [&] {
     return visit.seat().role == Role::primary && visit.seat().cycle >= visit.entered() &&
            !visit.seat().halts.by_operator;
@@ -164,6 +164,7 @@ client::Reply stop(SeatVisit& visit) {
             (visit.seat().valid_couplers & ~visit.seat().safe_couplers) == 0);
   });
   if (is_undone()) {
+    reply.unsaved = false;
     return saying(std::move(reply), fmt::format("{} {} HAS BEEN STARTED SINCE.",
                                                 visit.repeated() ? kRepeat : "The stop was made.",
                                                 visit.controller().name));
@@ -175,6 +176,13 @@ client::Reply stop(SeatVisit& visit) {
                                   : "Stopped, but OUTPUTS MAY STILL BE ON. These couplers "
                                     "have not confirmed their safe values: " +
                                         unknown;
+  if (reply.unsaved) {
+    reply.message += reply.message.ends_with('.') ? " " : ". ";
+    reply.message +=
+        "FEWER THAN THREE DISKS have this stop, so a restart after a power cut may miss it. Bring "
+        "another of its hosts back, or mend its disk, and repeat the stop.";
+    return reply;
+  }
   const bool has_spare = visit.controller().seats.size() > 2;
   if (has_spare && reply.copies == 1 && visit.await_seat([&] {
         return visit.seat().members != 0 || visit.seat().role != Role::primary;

@@ -2,6 +2,7 @@
 
 import signal
 
+from plant_case import own_network
 from starts import test_unattended
 
 
@@ -73,3 +74,22 @@ class AbsentHostTest(test_unattended.UnattendedCase):
             "resume", self.plant, "line", statuses=(1,)).stderr, "the refusal")
         self.start("host", self.plant, "host3")
         self.expect_it_to_run_with_its_write()
+
+
+class FiveHostsTest(test_unattended.UnattendedCase):
+    def test_a_stop_that_lacks_a_third_disk_tells_of_the_outputs_and_what_to_do(self):
+        hosts = [f"host{number}" for number in range(1, 6)]
+        network = own_network(self.folder)
+        more = [f'[[host]]\nname = "host{i}"\naddress = "{network}{i}:4100"\n' for i in (4, 5)]
+        text = self.plant.read_text().replace("period =", "standbys = 1\nperiod =")
+        self.rewrite_plant("".join(more) + text)
+        self.boot(hosts)
+        self.wait_until_whole()
+        copies = self.hosts_of_copies("line")
+        spares = [host for host in hosts if host not in copies]
+        for host in spares:
+            self.signal_host(host, signal.SIGKILL)
+        said = self.run_vplc("stop", self.plant, "line", statuses=(3,)).stdout
+        self.assertIn("Its outputs are at their safe values. FEWER THAN THREE DISKS", said)
+        self.start("host", self.plant, spares[0])
+        self.wait_for(lambda: self.try_vplc("stop", self.plant, "line").returncode == 0, "a stop")
