@@ -728,6 +728,13 @@ Tests that were pinned to level 0.7 are as strict as before for that level. The 
 | `PlantedInLinks` passes over a datagram with no parcels | As strict. Such a datagram has no values to alter |
 | `APauseOfAnyLengthMovesNoControllerAndLeavesNoStorm` is unchanged | **Weaker than its name.** Its limits on frames [fail at other phases](bugs/pause-triples-the-frames.md) |
 
+## A death just after a stall, by a second reader
+
+| Change | Verdict of a model tester |
+|---|---|
+| `KnownBugProtection.NoPrimaryClaimsAgainOnceACutIsOver` builds the needless claim, in place of a seed of `links` that passes now | As strict. It counts the elections themselves, and still fails when the bug is fixed |
+| At level 0.8, `Reshaper::finish` resumes a lost controller if its last deploy is refused | **Weaker, with a reason.** The resume is not forced, and the deploy must still go ahead. But that check no longer notices a controller that was lost needlessly amid a change of its seats |
+
 ## The files that lost the most lines since 0.7.0, by a second reader
 
 A model that wrote none of these changes read each difference from e48a9027, and looked for what holds each removed case now.
