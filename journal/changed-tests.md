@@ -781,3 +781,4 @@ A model that wrote none of these changes read each difference from ff768755.
 | `test_forecast` gives the overrunning task a `SLICE` that holds it whole | As strict, and the task in slices has a new test |
 | `Machine` replays no scan that ran a slice | As strict for any other scan. The listing gives up on such a scan too, and marks and both builds are still compared |
 | `generate_test` demands four free seats for stock devices, in place of the first three of the couplers' plant | Gone with its feature. It no longer says which hosts |
+| A test of `Terminals` has a new name, and the simulated stock line waits for all its devices | As strict |
