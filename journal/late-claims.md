@@ -60,3 +60,36 @@ Short waits gain nothing under these profiles, and cost claims in `hiccups`. So 
 - **That the echo or the standby's own stall held the claims.** They seldom did.
 - **That the kernel's scheduler locks a lane out after a long pass.** That machine throttles real-time threads, so lanes spin at an ordinary priority, and several long passes were interrupted just where the kernel updates a thread's share.
   But after 1 ms of work beside five spinners, a thread waited only 0.25 to 0.31 ms in the median, against 0.1 in real time. In real time it also lost 50 ms of each second.
+
+## The result
+
+`bench/rough_day.py` alternated ff768755 with 032d3cd8, which also has [the changes for storms](amplified-storms.md). Kills ran for 42 s with 7 kills, and each profile once for 9 s. No run had a wrong output.
+
+| | Before | After |
+|---|---|---|
+| Longest gap at 2 ms | 3.42, 2.04, 2.04 | **1.53, 1.77, 1.65** |
+| At 10 ms | 1.56, 2.30, 1.34 | 1.91, 1.40, 1.25 |
+| At 100 ms | 1.07, 1.07, 1.05 | 1.07, 1.05, 1.05 |
+| Trips | 25, 145, 27 | 0, 0, 0 |
+| Unprovoked takeovers | 108, 264, 85 | 63, 143, 83 |
+| Seconds stolen, and machine stops | 0.4, 0.4, 0.1, and none | 0.2, 0.2, 0.1, and one in the first |
+| The largest host, in MB | 165, 172, 170 | 184, 188, 187 |
+| `hiccups`: gap, trips and takeovers | 1.82, 0, 13 | **2.30, 15, 76** |
+| `brownout` | 2.52, 53, 2 | 1.52, 0, 11 |
+| `noise` | 1.98, 0, 388 | 1.97, 0, 415 |
+
+Two periods held three times in a row, in runs of a third of the target's length. **The targets of 1.5 at 2 ms and 1.3 at 10 ms are missed.** `hiccups` is worse in this one pair, as the table of settings also hinted.
+
+| Shorter periods, at 032d3cd8 | Longest gap | Trips | Machine stops |
+|---|---|---|---|
+| 1 ms on 12 hosts, 40 s and 10 kills | 2.11, 2.21, 1.78 | 15, 120, 0 | 6, 5, 1 |
+| 500 µs, six controllers on three hosts with cores of their own, 24 s and 6 kills | 2.04, 2.66, 4.54 | 1, 25, 102 | None seen |
+
+None of those misses was in a machine stop, and none is traced. The simulator holds 500 µs under kills with 1.81.
+
+## What stands in the way
+
+- **Lanes still stand still for one to three periods on a quiet machine, and why is not known.** The quietest traced run had 48 passes of over half a period at 2 ms, and 9 of over one. Their stacks were mostly at the end of a system call.
+  So we suspect other threads, which an ordinary priority cannot keep off the CPU. The next step is the same drill where lanes may spin in real time.
+- **Most gaps that were left in the trial had a second stall,** of the standby during its takeover. The third copy then claims a quarter of a period later, behind its own excuses.
+- A lane that is given seats while it runs touches no memory for them in advance.
