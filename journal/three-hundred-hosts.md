@@ -28,6 +28,10 @@ These are of `bench/scale.py 300`, on 32 cores and one disk. A machine's first s
 | A | Pinned | 21.1, **32.3,** 0, 96; 14.4, 29.5, 0, 12; with a profiler 22.3, **32.8,** 0, 77 | 12.1, 0 | 27 to 32 |
 | B, 56% stolen | And the quieter healing | **Not over in 70 s** | | |
 | C | The same | 29.1, **34.5,** 0, 291; 18.8, 28.8, 0, 37; 15.3, 27.6, 0, 0 | 8.2, 0 | 27 to 29 |
+| D, stolen share not recorded | **Kept:** and the later survey | **5,405 protected after 50 s,** when it was ended. Not traced | | |
+| E | Kept | 19.4, 28.1, 0, 0; 12.2, 27.7, 0, 0; 13.3, 27.5, 0, 0 | 9.1, 0 | 24 |
+
+So the later survey ended the false `lost` events, and took about 5 GB from a machine's first start. A start still needs about 300 to 470 CPU-seconds, which 32 cores cannot do in under 10 s.
 
 ## A calm host
 
@@ -81,7 +85,7 @@ One machine's tunnel delivered about 30,000 packets a second. A calm host needs 
 
 | Machines for hosts, and for fields | Build | Stolen | The start | Then a rack dead for 10 s |
 |---|---|---|---|---|
-| 12 of 8 cores, 5 of 4 | As kept | 4 to 58% | Not over in 65 s under a drill, nor in 32 s by hand | |
+| 12 of 8 cores, 5 of 4 | Pinned, and the quieter healing | 4 to 58% | Not over in 65 s under a drill, nor in 32 s by hand | |
 | The same | 0.7.0 | | Not over in 57 s | |
 | 12 and 5 others | With the window | 4 to 7% | Not over in 47 s | |
 | 30 of 4 cores, 10 of 4 | 0.7.0 | | Not over in 69 s, with 42 protected and **22,736 trips** | |
