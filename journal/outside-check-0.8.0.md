@@ -159,3 +159,94 @@ Not checked: racks, witnesses, healing with no room, the default `heal_after`, t
 ## The repeat on ff768755
 
 Nine of eleven runs passed, with 253 faults and 25,297 confirmed writes, of which none was lost. In seed 2899919 a panel's older write replaced another's confirmed setpoint, 1.09 s into a change of period. In seed 10256960 a capture lacked its cause after a partition.
+
+## The third check: live changes, a silent host, slices and axes
+
+A third model tester that wrote none of vplc built the load again from that of 0.7.0's check. [Its changes](outside-check.patch) are a patch against that folder, `load_and_check`. `series.sh` there makes ten runs side by side in about three minutes. It too must be repeated on the release.
+
+**Since [the fix for a silent host](one-missing-server.md), no confirmed write was lost or doubled, and no output or value was wrong.** It found that [healing can stall if a host dies while a seat goes back](bugs/healing-stalls-while-a-seat-goes-back.md).
+
+It checks the promises of the two lists above, except those named at the end, and these:
+
+| Source | Promise | How the record is checked |
+|---|---|---|
+| [Faults](../docs/faults.md) | A silent host and one disk that was put back lose no confirmed write | A third host is cut off or frozen, the power fails, one disk goes back, and a resume is tried while another host stays off |
+| Faults | With five hosts, one missing server holds up no resume | The resume's answer |
+| [Reshaping](../docs/reshaping.md) | Period, seats and standbys change live, whether the controller runs or not | Every other check, rival panels too, with a kill, a cut or a power cut in the deploy |
+| [Tasks](../docs/tasks.md) | A run in slices goes on after a takeover, has one version and steady inputs, and its outputs appear together | The checker works out each run's hash again, and counts its 3,000 rounds |
+| [Motion](../docs/motion.md) | An axis stays on its path through a takeover or a change | Each step of two virtual axes is compared with their speeds, ramps and the time that has passed |
+
+Each seed was drawn at random and run once, for 100 to 120 s, at 40 to 600 ms, with half the rate of calls and bursts of 15 writes. A draft is the author's build of slices before it landed.
+
+| Run | Build | Seed | Faults | Confirmed writes | Outcome |
+|---|---|---|---|---|---|
+| Single faults and services | c93e991e | 40449 | 3 | 110 | Failed: overloaded |
+| Several at once | c93e991e | 9427639 | 3 | 232 | Failed: overloaded |
+| Several at once, four hosts | c93e991e | 16693401 | 0 | 0 | Did not start, by a mistake of the load |
+| Periods | c93e991e | 13954442 | 5 | 640 | Failed: overloaded |
+| Seats and periods, five hosts | c93e991e | 3963210 | 1 | 492 | Failed: overloaded |
+| Single faults and services | c93e991e | 4420721 | 22 | 779 | Failed by a mistake of the checker |
+| Several at once | c93e991e | 10955367 | 9 | 503 | Failed by a mistake of the checker |
+| Several at once, four hosts | c93e991e | 8444241 | 7 | 633 | Failed by a mistake of the checker |
+| Periods | c93e991e | 3375094 | 9 | 829 | Passed |
+| Seats and periods, five hosts | c93e991e | 11852576 | 8 | 1,100 | Failed by a mistake of the checker |
+| Healing, seven hosts | c93e991e | 4457664 | 6 | 911 | Passed |
+| Roll from 0.7.0 | c93e991e | 14185620 | 17 | 847 | Failed by a mistake of the checker |
+| Silent host | c93e991e | 14488904 | 9 | 1,367 | **Failed:** 142 writes and a stop lost, before the fix |
+| Silent host, five hosts | c93e991e | 13515109 | 8 | 1,705 | **Failed:** 5 writes lost, before the fix |
+| Slices and axes | draft | 4913550 | 8 | 772 | Failed by a mistake of the load |
+| Single faults and services | dcf1b67a | 12382412 | 25 | 630 | Passed |
+| Several at once | dcf1b67a | 6250665 | 9 | 486 | Failed: overloaded, and a mistake of the checker |
+| Several at once, four hosts | dcf1b67a | 7009451 | 5 | 597 | Failed: overloaded |
+| Periods | dcf1b67a | 16080240 | 8 | 712 | Failed by a mistake of the load |
+| Seats and periods, five hosts | dcf1b67a | 1562124 | 5 | 783 | Passed |
+| Silent host | dcf1b67a | 1959933 | 3 | 481 | Failed: overloaded |
+| Silent host, five hosts | dcf1b67a | 13926103 | 3 | 493 | Failed: overloaded, and a mistake of the checker |
+| Silent host | draft | 9357995 | 7 | 903 | Passed |
+| Silent host, five hosts | draft | 3495938 | 6 | 1,138 | Passed |
+| Slices and axes | draft | 5927927 | 16 | 2,004 | Passed |
+| Several at once | dcf1b67a | 15938436 | 12 | 616 | Passed |
+| Periods | dcf1b67a | 3983518 | 10 | 942 | Passed |
+| Silent host, five hosts | dcf1b67a | 251505 | 5 | 628 | Passed |
+| Roll from 0.7.0 | dcf1b67a | 13639946 | 17 | 836 | Passed |
+| Several at once, four hosts | 67415a0d | 792815 | 5 | 467 | Failed: overloaded, and a mistake of the checker |
+| Seats and periods, five hosts | 67415a0d | 12512957 | 4 | 499 | Failed: overloaded |
+| Healing, seven hosts | 67415a0d | 1242938 | 2 | 376 | Failed: overloaded, and a mistake of the mock devices |
+| Slices and axes | 67415a0d | 13636717 | 4 | 495 | Passed |
+| Seats and periods, five hosts | 67415a0d | 4717739 | 16 | 2,296 | Passed |
+| Healing, seven hosts | 67415a0d | 8987296 | 9 | 1,503 | Passed |
+| Slices and axes | 67415a0d | 5622144 | 16 | 2,228 | Passed |
+| Single faults and services | 67415a0d | 12858511 | 32 | 1,982 | Passed |
+| Several at once | 67415a0d | 12692815 | 16 | 1,577 | Passed |
+| Several at once, four hosts | 67415a0d | 9526519 | 16 | 1,506 | Passed |
+| Periods | 67415a0d | 10428925 | 16 | 2,201 | Passed |
+| Seats and periods, five hosts | 67415a0d | 10865077 | 14 | 2,305 | Passed |
+| Silent host | 67415a0d | 11890728 | 7 | 1,223 | Passed |
+| Silent host, five hosts | 67415a0d | 4320216 | 8 | 1,354 | Passed |
+| Healing, seven hosts | 67415a0d | 6664985 | 8 | 1,600 | **Failed:** one controller was not healed |
+| Roll from 0.7.0 | 67415a0d | 2259570 | 24 | 1,599 | Passed |
+| Slices and axes | 67415a0d | 464834 | 16 | 2,522 | Passed |
+
+Ten more runs on 67415a0d timed out at a load average of over 400, and could not be checked. Their seeds were 428863, 222726, 5837525, 9375165, 6797122, 10305849, 8735359, 3788346, 15279353 and 13877628.
+Two short trials came first. In one, every host of an unfinished build of slices crashed at its start. No later build did.
+
+The checked runs had 459 faults, 47,902 confirmed writes, 4,904 with no known outcome, 7,776 confirmed setpoints, 869,763 coupler outputs and 443,975 device writes.
+None of 7,423 late setpoints was made. Of 1,148 runs in slices, 36 followed a change of primary and 34 a deploy. The axes made 19,895 steps, 49 of them across a change of primary.
+
+**The machine was busy with builds,** at a load average of 60 to 290 on 32 CPUs. A host's API runs at nice 10, so in the first five runs it starved. Later runs put those threads back to nice 0.
+"Overloaded" means that the status or a stream still had no answer for 5 to 45 s, or that a deploy or healing could not be seen to end. No check of data or outputs failed in those runs.
+
+**The checker can fail.** It caught all 24 errors planted in seed 11852576, and all 27 in seed 5927927. It also found two real ones: the loss beside a silent host on the build before its fix, and 161 late setpoints that were made while a host still ran 0.7.0.
+
+These mistakes were mended, and the checker's were checked again on the same records:
+
+- The checker timed a stream by when a slow client read it, took a resume for a start, held 0.7.0 to the panels' promise, and blamed a deploy for a fault that the load had caused.
+- It missed a resume whose earlier run it had not seen, or saw only in a later capture, and wanted a `protected` event after a restart.
+- The load named a variable without its program in a restore, and gave two standbys to a controller with stock devices. A stalled mock device dated a request too early.
+
+Findings that load may explain:
+
+- MQTT devices got needless `DDEATH`s in deploys and while seats moved, up to 76 in a run, and streams went stale for a moment. The last ten runs, on a calmer machine, had none. A new revision or amendment makes a subscription open all its streams again, even to hosts whose part is unchanged, which is the likely cause.
+- Three outputs came 2.4 to 2.6 periods apart under one fault or none, and stock devices paused for up to 3.6 periods. At the highest load, stock devices went safe twice during one deploy.
+
+Not checked: `vplc shutdown`, presses, racks, witnesses, `trust_disks`, event tasks, drives, gears and cams, EtherNet/IP, OPC UA, periods under 40 ms and large plants.
