@@ -98,7 +98,9 @@ but cutting strips in place gave 219 and 234 MB in a small plant, for 217 and 21
 - A tape grew whenever it was full, also if only its reader was late. It now stays as it is once it has held half a second.
 - The recorder put all tapes onto the reels before it looked at its budget. It now looks after every 4 MB.
 
-Together they took that small plant from 247 to 226 MB, beside 40 busy processes, in one run each. They were not measured at full size.
+Together they took that small plant from 247 to 226 MB, beside 40 busy processes, in one run each. **At full size the largest host then had 265 and 263 MB, which still misses 256.**
+Other tenants took 47 and 51 s from those two runs, against 1.5 s from the one with 331 MB, and they had 5.7 and 6.0 million trips. What is left is about 100 MB for the recorder, 55 for the lanes and 25 for the main heap.
+Up to a dozen other threads' heaps hold 3 to 4 MB each, and are the next place to look.
 
 ## Rough days, and no real-time priority
 
