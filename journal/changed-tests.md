@@ -730,6 +730,8 @@ Tests that were pinned to level 0.7 are as strict as before for that level. The 
 
 ## A death just after a stall, by a second reader
 
+Both changes were undone with the rules that they served.
+
 | Change | Verdict of a model tester |
 |---|---|
 | `KnownBugProtection.NoPrimaryClaimsAgainOnceACutIsOver` builds the needless claim, in place of a seed of `links` that passes now | As strict. It counts the elections themselves, and still fails when the bug is fixed |

@@ -15,7 +15,7 @@ The hosts did not answer because their real-time threads left no CPU for the API
 
 Routine tests also took 1.5 connections a second for each adapter, whatever its period, which is over two cores for 9,000. Each round now takes a quarter of a controller's adapters, once every seat has tried all. So a host that misses a single adapter is found in 8 s, not 2.
 
-Excusing one late packet has a price. A model tester cut the primary from one of four mock adapters, at a period of 100 ms. Its outputs paused for 3.2 to 3.4 periods in 16 of 20 cuts, and for 2.3 to 2.4 otherwise. Without the excuse it was 2 of 16, and before all these rules 1 of 20. None tripped. The excuse stays, since its removal has not been tried in a large plant.
+Excusing one late packet has a price. A model tester cut the primary from one of four mock adapters, at a period of 100 ms. Its outputs paused for 3.2 to 3.4 periods in 16 of 20 cuts, and for 2.3 to 2.4 otherwise. Without the excuse it was 2 of 16, and before all these rules 1 of 20. None tripped. That broke the promise of three periods, so the excuse is [taken out](stragglers.patch). **The figures on this page were measured with it,** and no large plant has run without it.
 
 Outputs leave at 0.7 periods, not 0.65. At 2 ms that is also when inputs are read, so a scan takes one wake-up.
 

@@ -41,8 +41,7 @@ inline give_up_claim(c) {
 
 #define MAY_COMMIT(c) \
   (copy[c].role == PROMISING && !NEEDS_BACKING(c) && \
-   MAY_PROCEED(c, copy[c].granted, copy[c].ahead, copy[c].unmatched, copy[c].newest_above, \
-               HAS_PROOF(c)))
+   MAY_PROCEED(c, copy[c].granted, copy[c].ahead, copy[c].unmatched, HAS_PROOF(c)))
 
 /* The succession never passes to a copy that the winner of a newer epoch has written off. So the
  * seat that committed last comes first, and then the one that the candidate named before. */

@@ -107,10 +107,7 @@ inline add_outgoing() {
     (AWAITS_GRANT(seat_of[EPOCH(m)], EPOCH(m), DETAIL(m)) && \
      !HAS(copy[seat_of[EPOCH(m)]].granted, v))))
 #define VOTER_TAKES(m, v) (KIND(m) == FRAME -> TAKES_FRAME(m, v) : TAKES_COMMIT(m, v))
-#define IS_OWN_FRAME(m, v) \
-  (OWN_WITNESS && KIND(m) == FRAME && seat_of[EPOCH(m)] == v && KEEPS(own_witness_applies_nothing))
-#define MATTERS_TO_VOTER(m, v) \
-  (IS_FOR_VOTERS(m) && HAS(powered, v) && VOTER_TAKES(m, v) && !IS_OWN_FRAME(m, v))
+#define MATTERS_TO_VOTER(m, v) (IS_FOR_VOTERS(m) && HAS(powered, v) && VOTER_TAKES(m, v))
 
 /* A copy never goes back: not to an older primary, nor to an older scan of the same one. */
 #define IS_NEWS(m, c) \

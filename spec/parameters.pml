@@ -122,11 +122,6 @@
 #define WITNESSES 0
 #endif
 
-/* Whether each voter is the witness on the seat with its number. It needs as many voters as seats. */
-#ifndef OWN_WITNESS
-#define OWN_WITNESS 0
-#endif
-
 /* With 0 a broken variant has to do worse than leave no copy able to win. */
 #ifndef CHECKS_WINNERS
 #define CHECKS_WINNERS 1
@@ -152,7 +147,6 @@ mtype = {
   heir_not_written_off, primary_stays_rival, hearsay_for_two, claim_anew, asker_stays_out,
   follow_up_new_life, follow_up_anew, reborn_drops_silently, adopt_as_member,
   later_primary, only_primaries_mediate, heir_holds_scan, one_pair_commits, wait_for_heir,
-  own_witness_applies_nothing, own_witness_seals_nothing, spares_witness, spares_only_rival,
   three_witnesses, rack_dies_in_calm, leaver_was_told,
   primary_needs_backing, one_side, offer_binds, claim_above_offer, wait_for_offerer, primary_may_stop
 };

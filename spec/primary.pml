@@ -83,9 +83,8 @@ inline run_scan(c) {
    WITHIN(copy[c].rivals, copy[c].acknowledged))
 
 #define MAY_SEAL(c) (copy[c].role == OWNING && copy[c].heir != NO_SEAT && copy[c].paired == 0)
-#define SEALERS(c) (ROSTER(c) & ~((OWN_WITNESS && KEEPS(own_witness_seals_nothing)) << c))
 #define HAS_SEALED(c) \
-  (IS_SEALING(c) && ((copy[c].granted & SEALERS(c)) != 0 || !KEEPS(seal_grant)) && \
+  (IS_SEALING(c) && ((copy[c].granted & ROSTER(c)) != 0 || !KEEPS(seal_grant)) && \
    (copy[c].old_roster == 0 || (copy[c].granted & copy[c].old_roster) != 0 || !KEEPS(joint_seal)))
 
 inline become_sealed(c) {

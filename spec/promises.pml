@@ -63,20 +63,13 @@ inline check_unflagged(s) {
 #define EVERY_VOTER(c) \
   (KEEPS(abstainers_in_rescue) -> MEMBERS(ROSTER(c) | OLD_ROSTER(c)) : \
                                   COUNTED(ROSTER(c)) | COUNTED(OLD_ROSTER(c)))
-/* witness_of_winner: that of its only rival, which has committed the newest epoch. */
-#define SPARED(c, newest) \
-  (OWN_WITNESS && (newest) != 0 && KEEPS(spares_witness) && \
-   (!KEEPS(spares_only_rival) || \
-    (!HAS_SIBLING(c) && !SEVERAL(copy[c].rivals) && ANY_AT(copy[c].rivals, seat_of[newest]))) -> \
-   BIT(seat_of[newest]) : 0)
-#define MAY_RESCUE(c, granted, unmatched, newest) \
+#define MAY_RESCUE(c, granted, unmatched) \
   (EVERY_VOTER(c) != 0 && \
-   (KEEPS(every_voter) -> WITHIN(EVERY_VOTER(c), granted | SPARED(c, newest)) : \
-                          MAJORITY_IN_BOTH(c, granted)) && \
+   (KEEPS(every_voter) -> WITHIN(EVERY_VOTER(c), granted) : MAJORITY_IN_BOTH(c, granted)) && \
    (!KEEPS(newest_scan) || (unmatched & EVERY_VOTER(c)) == 0))
-#define MAY_PROCEED(c, granted, ahead, unmatched, newest, proven) \
+#define MAY_PROCEED(c, granted, ahead, unmatched, proven) \
   (((proven) && MAJORITY_IN_BOTH(c, granted & ~(KEEPS(base_check) -> ahead : 0))) || \
-   (((proven) || KEEPS(rescue_as_proof)) && MAY_RESCUE(c, granted, unmatched, newest)))
+   (((proven) || KEEPS(rescue_as_proof)) && MAY_RESCUE(c, granted, unmatched)))
 
 /* Whether the copy at the seat of c's sibling may pledge for c's base, and what it would report. */
 #define MAY_PLEDGE(c, seat) \
@@ -95,26 +88,21 @@ inline check_unflagged(s) {
 
 /* The seats that would win if they claimed now, unopposed, and every powered voter answered: `able`
  * by themselves, and the others with the help of any one of their `helpers`. */
-hidden byte able, helpers[SEATS], would_grant, would_be_ahead, would_be_unmatched, peers;
-hidden byte would_be_newest
+hidden byte able, helpers[SEATS], would_grant, would_be_ahead, would_be_unmatched, peers
 
 inline foresee_votes(c, silent) {
   would_grant = 0;
   would_be_ahead = 0;
   would_be_unmatched = 0;
-  would_be_newest = 0;
   for (j : 0 .. VOTER_LIVES - 1) {
     would_grant = would_grant | (HAS(powered & ~(silent), j) && !IS_STALE(j, c)) << j;
     would_be_ahead = would_be_ahead | (voter[j].committed > copy[c].base) << j;
-    would_be_newest = MAX(would_be_newest,
-                          (HAS(would_grant & would_be_ahead, j) -> voter[j].committed : 0));
-    would_be_unmatched = would_be_unmatched | 
-      (!INCLUDES(copy[c].held, voter[j].applied) && !HAS(OWN_WITNESS * (silent), j)) << j
+    would_be_unmatched = would_be_unmatched | (!INCLUDES(copy[c].held, voter[j].applied)) << j
   }
 }
 
 #define WOULD_PROCEED(c, proven) \
-  MAY_PROCEED(c, would_grant, would_be_ahead, would_be_unmatched, would_be_newest, proven)
+  MAY_PROCEED(c, would_grant, would_be_ahead, would_be_unmatched, proven)
 /* Where every voter answers, a rescue does as well as the pledge that a sibling has left. */
 #define HAS_LEFT_PLEDGE(c, seat) \
   (WITNESSES && HAS_SIBLING(c) && copy[seat].parted_life == copy[c].sibling && \
@@ -175,17 +163,6 @@ inline check_state() {
     survives_a_crash = is_winnable || !protected;
     assert(survives_a_crash);
     alone_if_sealed = copy[i].role != OWNING || copy[i].rivals != 0 || !is_winnable;
-    assert(alone_if_sealed)
-  };
-#endif
-#if OWN_WITNESS
-  /* A host takes its witness with it. */
-  for (rack : 0 .. SEATS - 1) {
-    find_able(BIT(rack));
-    judge_winnable(BIT(rack));
-    survives_a_rack = is_winnable || !protected || STANDBYS > 1 || PAIRINGS > 0;
-    assert(survives_a_rack);
-    alone_if_sealed = copy[rack].role != OWNING || copy[rack].rivals != 0 || !is_winnable;
     assert(alone_if_sealed)
   };
 #endif

@@ -38,7 +38,7 @@ inline promise(v, c) {
   copy[c].granted = copy[c].granted | BIT(v);
   copy[c].ahead = copy[c].ahead | (voter[v].committed > copy[c].base) << v;
   copy[c].newest_above = MAX(copy[c].newest_above,
-    ((HAS_CHOICE_OF_HEIR(c) || OWN_WITNESS) && voter[v].committed > copy[c].base -> voter[v].committed : 0));
+    (HAS_CHOICE_OF_HEIR(c) && voter[v].committed > copy[c].base -> voter[v].committed : 0));
   copy[c].unmatched = copy[c].unmatched | (!INCLUDES(copy[c].held, voter[v].applied)) << v
 }
 
@@ -81,7 +81,7 @@ inline reboot(v) {
 /* While the roster cannot change, voters are interchangeable. Keeping them in order lets one state
  * stand for all of its permutations. */
 inline sort_voters() {
-#if ROSTERS == 0 && REBOOTS == 0 && SPARE_VOTERS == 0 && VOTERS > 1 && !OWN_WITNESS
+#if ROSTERS == 0 && REBOOTS == 0 && SPARE_VOTERS == 0 && VOTERS > 1
   j = 0;
   do
   :: j == VOTERS - 1 -> break

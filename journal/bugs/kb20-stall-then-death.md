@@ -47,7 +47,7 @@ On three hosts the voters are the hosts' own witnesses. A rescue needs every vot
 
 In the simulator, none of those 772 primaries showed `protected` as it died. On real processes `vplc resume` brought each controller back.
 
-Two rules have since ended most of these. The history is that of `Lease.ADeathAmidStallsSeldomNeedsAResume`: three stalls of up to 6 periods on any of three hosts, and then the primary's death, with 1,500 seeds.
+Two rules ended most of these in the simulator, and **were taken out again** for the price below. They are in [a patch](../spared-witness.patch), with their model and test. The history was three stalls of up to 6 periods on any of three hosts, and then the primary's death, with 1,500 seeds.
 
 | Rule | Lost, of about 1,470 deaths |
 |---|--:|
@@ -64,3 +64,5 @@ The price is in a second death on three hosts, within half a second of the first
 The second rule also made a cut-off primary's promise reach the new primary sooner. A claim could then begin just after a record had left, and degrade a scan, so it now waits for that record's acknowledgement.
 
 A model tester measured that price on real processes, with no couplers and a period of 100 ms. With the standby and then the third host dead 0.15 or 0.3 s apart, release 0.7.0 ran on, and this one needs a resume. In the other order both do, and from 0.6 s on neither does.
+
+That tester saw no gain either: 2 of 55 deaths after stalls and cuts needed a resume on 0.7.0, and 4 of 110 with the rules. The first rule alone has not been tried for the price.

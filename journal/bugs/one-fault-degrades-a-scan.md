@@ -13,7 +13,7 @@
 - **Cause.** A controller with no couplers lost its owner to a cut. That one claimed, and got only its own witness's promise. After the cut the new owner met that promise and claimed again.
   With one member it never paired the heir at once, since that member is usually the reason for the claim. So it sent its last scan again as degraded.
 - **Fix.** If a third seat's promise made it claim, and the member holds its scan, it pairs that at once. The model already lets an owner pair its heir at any time.
-- **Test.** `Regression.AFormerPrimarysPromiseAtItsOwnWitnessDegradesNoScan`. The claim itself is needless. That is open, as `KnownBugProtection.NoPrimaryClaimsAgainOnceACutIsOver`.
+- **Test.** `Regression.AFormerPrimarysPromiseAtItsOwnWitnessDegradesNoScan`. The seed still misses its family's demand, which allows no claim at all by then. That is open, as `KnownBugProtection.NoPrimaryClaimsAgainOnceACutIsOver`.
 - **Cost.** None was seen in 14,400 fresh histories.
 
 Once in 3,000 histories of `switch`, a primary's host was back 0.3 ms after its death. Only the first standby heard it, and so waited until the second claimed too. That degraded a scan.

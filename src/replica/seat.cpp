@@ -166,18 +166,7 @@ bool Seat::turns_away(Epoch epoch) {
 }
 
 void Seat::on(const wire::Frame& frame, Instant arrived) {
-  if (turns_away(frame.epoch)) return;
-  // A rescue may do without this witness, so it must not hold a scan that the others lack.
-  const bool may_apply =
-      wire::seat_of(frame.epoch) != context_.spec.seat ||
-      (copy_ && copy_->epoch == frame.epoch && !copy_->roster().has_several_witnesses() &&
-       !copy_->agreed.has_several_witnesses());
-  wire::Frame taken = frame;
-  if (!may_apply) {
-    taken.named = 0;
-    taken.entries = {};
-  }
-  witness_.on_frame(taken, arrived);
+  if (!turns_away(frame.epoch)) witness_.on_frame(frame, arrived);
 }
 
 void Seat::on(const wire::Claim& claim, Instant /*arrived*/) {

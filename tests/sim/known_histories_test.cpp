@@ -5,7 +5,6 @@
 
 #include "lab/sim/history.hpp"
 #include "lab/sim/small_plant.hpp"
-#include "sim/scenario.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -75,21 +74,8 @@ TEST(KnownBugProtection, AStandbyReturnsSoonAfterACutAmidRewiring) {
 
 // one-fault-degrades-a-scan.md
 TEST(KnownBugProtection, NoPrimaryClaimsAgainOnceACutIsOver) {
-  Scenario plant({.controllers = 2,
-                  .standbys = 2,
-                  .clients = 0,
-                  .linking = Linking::flagged,
-                  .coordinator = true},
-                 12);
-  World& world = plant.world;
-  world.excuse_deadlines();
-  world.run_for(100ms);
-  const std::uint32_t primary = world.primary(1).value();
-  world.cut(world.between_hosts(primary, (primary + 1) % 3), 100ms);
-  world.run_for(99ms);
-  const std::uint64_t elections = plant.count(Milestone::promised);
-  world.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.count(Milestone::promised), elections), "elections");
+  const History history = run_history(family_named("links"), 74003607);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "moving back degraded");
 }
 
 }  // namespace

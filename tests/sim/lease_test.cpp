@@ -42,44 +42,6 @@ TEST(Lease, AnyHostMayFreezeAndWake) {
   EXPECT_LE(worst_gap(fault), 3);
 }
 
-/// In how many of 300 histories the controller is lost, if its primary dies amid such faults.
-int losses_amid(const std::function<void(Line&, Duration)>& fault, std::uint64_t first_seed) {
-  int lost = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + 300; ++seed) {
-    Line line(seed);
-    World& world = line.world;
-    for (int count = 0; count < 3; ++count) {
-      fault(line, between(world.random(), 1ms, 6 * kPeriod));
-      world.run_for(between(world.random(), {}, 6 * kPeriod));
-    }
-    world.host(world.primary(0).value_or(0)).crash();
-    world.run_for(1s);
-    lost += world.primary(0) ? 0 : 1;
-  }
-  return lost;
-}
-
-/// The few that are lost die between a seal and a pairing: kb20-stall-then-death.md.
-TEST(Lease, ADeathAmidStallsSeldomNeedsAResume) {
-  const auto stall = [](Line& line, Duration length) {
-    line.world.host(any_host(line)).freeze(length);
-  };
-  EXPECT_LE(losses_amid(stall, 1), 6);
-}
-
-/// The other side of a cut may lack scans, and then rightly goes no further. In seed 634 a
-/// primary that was cut off once rescued on the word of its own witness.
-TEST(Lease, ADeathAmidCutsTakesNoOutputBack) {
-  const auto cut = [](Line& line, Duration length) {
-    World& world = line.world;
-    const std::uint32_t host = any_host(line);
-    world.cut(
-        world.random().chance(0.5) ? world.around(bit(host)) : world.from_to(host, (host + 1) % 3),
-        length);
-  };
-  EXPECT_LE(losses_amid(cut, 501), 60);
-}
-
 TEST(Lease, AnyHostMayBeCutFromTheOthers) {
   const auto fault = [](Line& line) {
     line.world.cut(line.world.around(bit(any_host(line))), between(line.world.random(), 1ms, 1s));

@@ -84,25 +84,8 @@ void DeviceTask::follow_names() {
   }
 }
 
-void DeviceTask::excuse_stragglers() {
-  const replica::PortOrders& wanted = orders.value();
-  if (!wanted.has_only_adapters) return;
-  const auto rpi_of = [&](std::size_t device) { return wanted.io->device_of(device)->poll; };
-  const auto owes = [](Instant since) { return since != kNever && since != Instant::min(); };
-  Instant heard_at = Instant::min();
-  for (const std::size_t device : Bits(wanted.served)) {
-    if (const Instant since = report_.silent_since[device]; owes(since))
-      heard_at = std::max(heard_at, since - rpi_of(device));
-  }
-  for (const std::size_t device : Bits(wanted.served)) {
-    Instant& since = report_.silent_since[device];
-    if (owes(since) && since < heard_at) since += rpi_of(device);
-  }
-}
-
 void DeviceTask::judge_silences(Instant looked_at) {
   silence_judged_at_ = kNever;
-  excuse_stragglers();
   for (const std::size_t device : Bits(orders.value().served)) {
     Instant& since = report_.silent_since[device];
     if (since == kNever) continue;

@@ -49,8 +49,6 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// An answer that waits for this thread is no silence. Tests would only put it further behind.
   /// Nor is a request that waits in this machine.
   void judge_silences(Instant looked_at);
-  /// One packet may be late or lost while other adapters are heard, since this host's cable works.
-  void excuse_stragglers();
   /// A deploy may have renamed the devices of the alarms.
   void follow_names();
   void follow_addresses(bool has_news, Instant now);

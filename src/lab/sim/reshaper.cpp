@@ -352,18 +352,10 @@ void Reshaper::finish() {
   };
   deliver_all();
   deploy_ = {.wanted = {described_.hosts, bit(world_.controller_count()) - 1}};
-  const auto may_go_ahead = [&] { return world_.run_until([&] { return review(); }, 1s); };
-  // One that was lost amid a change of its seats has to run before that can be finished.
-  const auto resumes_the_lost = [&] {
-    for (const std::uint32_t controller :
-         Bits(level_ >= Level::k0_8 ? described_.controllers : 0)) {
-      if (!world_.primary(controller)) world_.resume(controller);
-    }
-    return may_go_ahead();
-  };
-  if (!world_.auditor().require(may_go_ahead() || resumes_the_lost(),
-                                "the last deploy was refused"))
+  if (!world_.auditor().require(world_.run_until([&] { return review(); }, 1s),
+                                "the last deploy was refused")) {
     return;
+  }
   if (deploy_.change.changes_seats_live) {
     begin_seat_changes();
     for (int looks = 0; looks < kMostLooks && advance_seats(); ++looks) deliver_all();

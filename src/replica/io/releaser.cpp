@@ -103,10 +103,7 @@ void Releaser::on_answer(const wire::Answer& answer) {
   }
   if (answer.needed_repeat && retries_ > 0) context_.services.spare_effort.refund();
   heard_ |= bit(answer.post);
-  // As one of several, the primary's own witness applies nothing, and needs no repeat.
-  const bool is_excused = answer.post == wire::kFirstWitness + wire::seat_of(terms_.epoch) &&
-                          image_.roster().has_several_witnesses();
-  if (answer.applied >= scan_.cycle || is_excused) applied_ |= bit(answer.post);
+  if (answer.applied >= scan_.cycle) applied_ |= bit(answer.post);
   if (pending() == 0) retry_at_ = kNever;
   if (answer.needed_repeat) {
     needy_ |= bit(answer.post) | held_back_;

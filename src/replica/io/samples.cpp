@@ -135,14 +135,14 @@ CouplerSet Samples::voters_heard_at(Cycle cycle, const Roster& roster) const {
   return voters;
 }
 
-bool Samples::misses_a_witness(Cycle cycle, const Roster& roster) const {
+bool Samples::has_restarted_witness(Cycle cycle, const Roster& roster) const {
   for (const SeatIndex seat : Bits(witnesses_among(roster.members()))) {
     const Witness& witness = witnesses_[seat];
     if (witness.life != 0 && witness.asked + 1 >= cycle &&
         !roster.has(kFirstWitnessVoter + seat, witness.life))
       return true;
   }
-  return awaits_a_witness(cycle, roster);
+  return false;
 }
 
 bool Samples::has_restarted_couplers(Cycle cycle, const Roster& roster) const {
@@ -212,7 +212,7 @@ void Samples::probe_witnesses(Cycle cycle, Instant now) {
   if (context_.other_seats() == 0 || now < next_witness_probe_) return;
   next_witness_probe_ = now + kWitnessProbeInterval;
   for (Witness& witness : witnesses_) {
-    if (witness.unanswered < UINT16_MAX) ++witness.unanswered;
+    if (witness.unanswered <= kSilentWitnessProbes) ++witness.unanswered;
     if (witness.unanswered > kSilentWitnessProbes) witness.life = 0;
   }
   context_.probe(context_.witness_posts(), cycle);
@@ -261,7 +261,7 @@ Roster Samples::propose(const Image& image, CouplerSet couplers, Cycle cycle,
   roster.set_abstaining(0);
   const bool has_couplers = (roster.members() & kCouplerVoters) != 0;
   const SeatIndex witness = has_couplers ? wire::kNoSeat : best_witness(members);
-  if (!has_couplers && (witness == wire::kNoSeat || awaits_a_witness(cycle, roster))) return roster;
+  if (!has_couplers && witness == wire::kNoSeat) return roster;
   for (const std::size_t voter : Bits(roster.members() & ~kCouplerVoters)) roster.set(voter, 0);
   if (has_couplers) {
     keep_a_majority(roster, heard, cycle, members);
@@ -346,23 +346,6 @@ std::uint64_t Samples::answering_witnesses(Cycle cycle) const {
     if (witness.life != 0 && witness.asked + patience >= cycle) seats |= bit(seat);
   }
   return seats;
-}
-
-/// The one that would be left shares a host with a copy, whose death would then be the end. With
-/// all three, the controller outlives that as soon as the stall is over.
-bool Samples::awaits_a_witness(Cycle cycle, const Roster& roster) const {
-  if (!roster.has_several_witnesses()) return false;
-  const std::uint64_t answering = answering_witnesses(cycle);
-  const std::uint64_t missing = witnesses_among(roster.members()) & ~answering;
-  if (std::popcount(answering) != 2 || !std::has_single_bit(missing & witness_seats()))
-    return false;
-  for (const SeatIndex seat : Bits(answering)) {
-    if (!roster.has(kFirstWitnessVoter + seat, witnesses_[seat].life)) return false;
-  }
-  const Witness& silent = witnesses_[*Bits(missing)];
-  const Timing& timing = context_.timing;
-  return !silent.leaving &&
-         silent.unanswered * std::max(timing.period, kWitnessProbeInterval) < timing.abandonment;
 }
 
 /// A witness that would die with a copy is worse than couplers that may still vote.

@@ -49,8 +49,8 @@ class Samples {
   [[nodiscard]] CouplerSet voters_heard_at(Cycle cycle, const Roster& roster) const;
   /// Some coupler has answered for this cycle with the life that the roster has for it.
   [[nodiscard]] bool member_heard_at(Cycle cycle, const Roster& roster) const;
-  /// One of its witnesses could not vote, since it is stalled or has answered with another life.
-  [[nodiscard]] bool misses_a_witness(Cycle cycle, const Roster& roster) const;
+  /// One of its witnesses has answered with another life, and so could not vote.
+  [[nodiscard]] bool has_restarted_witness(Cycle cycle, const Roster& roster) const;
   /// So many of its couplers have that the others could elect nobody.
   [[nodiscard]] bool has_restarted_couplers(Cycle cycle, const Roster& roster) const;
 
@@ -117,8 +117,6 @@ class Samples {
     Cycle asked = 0;
   };
 
-  /// Whether all but one of the roster's three witnesses answer, and that one may only be stalled.
-  [[nodiscard]] bool awaits_a_witness(Cycle cycle, const Roster& roster) const;
   /// The couplers that answered with the life that the roster has for them.
   [[nodiscard]] CouplerSet members_at(wire::PostIndex post, const Roster& roster) const;
   /// Those with such a status, in answers to that cycle or a later one.

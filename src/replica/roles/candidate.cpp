@@ -7,22 +7,6 @@ namespace vplc::replica {
 using wire::Step;
 using wire::Verdict;
 
-namespace {
-
-/// The witness that died with the copy's only rival, if that has committed this epoch since they
-/// parted. One of several neither seals nor applies anything for its own seat, so a rescue can do
-/// without it.
-CouplerSet witness_of_winner(const Copy& copy, Epoch committed) {
-  const SeatIndex seat = wire::seat_of(committed);
-  const bool is_only_rival =
-      !copy.has_sibling() && copy.rivals.seats() == bit(seat) && copy.rivals.all().size() == 1;
-  return committed > copy.base && is_only_rival && copy.ledger().level >= Level::k0_8
-             ? only(kFirstWitnessVoter + seat)
-             : 0;
-}
-
-}  // namespace
-
 Candidate::Candidate(Copy& copy) : copy_(copy), began_(copy.context.now()) {
   VPLC_INVARIANT(copy.has_base() && !copy.rivals.empty());
   if (copy.has_sibling() && copy.epoch == copy.base) {
@@ -223,9 +207,8 @@ bool Candidate::would_pass(const CouplerSet& hoped, bool has_proof) const {
     return voters.is_majority(commits ? granting(tally) : granting(tally) & ~tally.ahead);
   });
   if (commits) return current;
-  const CouplerSet spared = witness_of_winner(copy_, newest_committed_);
   const bool unanimous = in_both([&](const Roster& voters, const Tally& tally) {
-    return voters.is_everyone(granting(tally) | (voters.has_several_witnesses() ? spared : 0));
+    return voters.is_everyone(granting(tally));
   });
   const bool holds_applied = !newest_applied_ || copy_.lineage.holds(newest_applied_);
   return (current && has_proof) || (unanimous && holds_applied);

@@ -74,16 +74,6 @@ int count_keepers(const Context& context) {
   return count;
 }
 
-/// The posts that have applied the scan, and that any rescue would ask. Of several witnesses, that
-/// on the primary's own seat is none.
-std::uint64_t binding_posts(const Copy& copy) {
-  const std::uint64_t own = bit(wire::kFirstWitness + copy.context.spec.seat);
-  const std::uint64_t posts = copy.releaser.applied();
-  if (posts != own) [[likely]]
-    return posts;
-  return copy.roster().has_several_witnesses() || copy.agreed.has_several_witnesses() ? 0 : own;
-}
-
 }  // namespace
 
 Primary::Primary(Copy& copy, Turn turn)
@@ -509,8 +499,8 @@ Turn Primary::check_secure() {
     // With no standby to vouch for it, a voter's answer shows that the primary is not deposed.
     const bool vouched = copy_.releaser.heard() != 0 || copy_.roster().members() == 0 || final;
     // A standby that lacks the scan could rescue the one before, until a voter has applied this.
-    const bool applied = binding_posts(copy_) != 0;
-    const bool beyond_rescue = group_.holders() == group_.size() || applied;
+    const bool beyond_rescue = group_.holders() == group_.size() || copy_.releaser.applied() != 0;
+    const bool applied = copy_.releaser.applied() != 0;
     if (applied) applied_ = copy_.held.cycle;
     // An heir that lacks a scan which a voter has applied can rescue nothing. A run's end is stored
     // as such only once there is no heir at all.
@@ -702,7 +692,7 @@ Turn Primary::on_answer(const wire::Answer& answer, Instant arrived) {
     }
   }
   // A voter that applied this scan turns away an heir that lacks it, so that heir cannot finish.
-  if (outbid_at_ != kNever && group_.size() == 0 && binding_posts(copy_) != 0 &&
+  if (outbid_at_ != kNever && group_.size() == 0 && copy_.releaser.applied() != 0 &&
       (copy_.held.cycle != inherited_ || copy_.rivals.first().seat != outbid_by_)) {
     outbid_at_ = std::min(outbid_at_, copy_.context.now());
   }
@@ -802,11 +792,6 @@ void Primary::depart(Instant now) {
 Turn Primary::poll(Instant drained) {
   if (receipts_.poll(drained)) confirm_writes();
   clients_.expire(drained);
-  // A witness that was cut off has promised its own seat. The standby stays paired through that
-  // claim only if it has acknowledged the last record.
-  if (drained >= outbid_at_ && group_.size() == 1 && group_.awaited() &&
-      outbid_by_ != group_.seat_at(0) && copy_.roster().has_several_witnesses())
-    outbid_at_ = drained + copy_.context.timing.claim_retry;
   if (copy_.suspects(detector_, group_.awaited_seat(), drained, group_.covers()) ||
       drained >= std::min(outbid_at_, deaf_at_)) {
     return claim();
@@ -860,7 +845,7 @@ void Primary::describe(SeatStatus& status) const {
   const Instant long_ago = copy_.context.now() - copy_.context.timing.abandonment;
   status.cut_off = copy_.planner.cut_off();
   bool has_copy = false;
-  bool lacks_reach = copy_.samples.misses_a_witness(copy_.held.cycle, copy_.agreed);
+  bool lacks_reach = copy_.samples.has_restarted_witness(copy_.held.cycle, copy_.agreed);
   for (std::size_t place = 0; place < group_.size(); ++place) {
     const Feed& standby = group_.standby(place);
     status.members |= bit(standby.peer().seat);

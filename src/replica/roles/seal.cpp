@@ -26,13 +26,8 @@ bool Seal::on_vote(const wire::Vote& vote) {
   for_each_ballot(copy_.context, vote, [&](std::size_t voter, const wire::Ballot& ballot) {
     copy_.learn_of(ballot.promised);
     if (ballot.verdict != wire::Verdict::granted) return;
-    // A rescue does without the primary's own witness, if there are others.
-    const bool is_own = voter == kFirstWitnessVoter + copy_.context.spec.seat;
-    const auto seals = [&](const Roster& roster) {
-      return roster.has(voter, ballot.life) && !(is_own && roster.has_several_witnesses());
-    };
-    old_roster_sealed_ = old_roster_sealed_ || seals(copy_.agreed);
-    new_roster_sealed_ = new_roster_sealed_ || seals(copy_.roster());
+    old_roster_sealed_ = old_roster_sealed_ || copy_.agreed.has(voter, ballot.life);
+    new_roster_sealed_ = new_roster_sealed_ || copy_.roster().has(voter, ballot.life);
   });
   return old_roster_sealed_ && new_roster_sealed_;
 }
