@@ -38,3 +38,7 @@ So the hosts work for 12.6 cores where 7.1 would do, which is 1.8 times the limi
 - In a second run of 30 s, under a profiler, the hypervisor took 0.3% of the CPUs' time. This machine also hands freed memory back to its hypervisor, which is a suspect for the stalls.
 
 The hosts mostly wait, and the tail is in how they coordinate after a stall. So that comes first, then the wait before a claim, and the cost of a scan last.
+
+## At 1fcb4908
+
+The question for a machine of its own: after the work on storms and on late claims, where does the time go at full size, starts included?
