@@ -36,6 +36,20 @@ They were not timed apart. With all three, NDEATH comes 1.98 s after the freeze,
 
 OPC UA served 200,000 items with a median age of 237 ms and a 99th percentile of 458, in 1.9 GB and 0.79 cores, after a start of 13 s. It delivered 12,200 of 20,000 changes a second, and skipped the samples between. That was one run of `bench/opcua.py --items 200000 --controllers 50 --changing 0.01`, with no death.
 
+## On a quiet machine
+
+These had 30 hosts on a virtual AMD EPYC of 32 cores, with two deaths in 24 s. Each is one run, and no value went back or was skipped. Times are the median, the 99th percentile and the last, in ms.
+
+| Client | Calm | In a death | Hosts' peak, median and most |
+|---|---|---|---|
+| `vplc subscribe` | 16, 26, 30 | 16, 27, 274 | 43 and 47 MB |
+| HTTP | 12, 27, 34 | 12, 27, 278 | 44 and 146 MB |
+| MQTT, with the node as the victim | 26, 69, 73 | 43, 2,505, 2,721 | 93 and 198 MB |
+| Writes, in the worst of the three runs | 58, 104, 112 | 57, 138, 396 | |
+| Reads, likewise | 58, 102, 150 | 53, 123, 331 | |
+
+The interval equals the period here, so a run's delays depend on the phase between the two, and can be up to 100 ms longer.
+
 ## Wrong guesses
 
 - **That births were slow.** They took 1.3 s, but that was `mosquitto_sub` printing hex. In binary they take 0.35 s.

@@ -91,3 +91,8 @@ For CFC, two other public readers take the order of the list too, and in project
 - That a type called `E_PMLState` is V2's. Project 2 has V3, and its survey listed dozens of missing values in place of three missing types. V2 now needs one of its own names.
 - That project 17 needed SFC and FBD. Its chart has one step, its diagram is empty, and nothing calls either.
 - That the manual in project 3 describes the library that it uses. The project has the member names of an earlier version, so both spellings are there.
+
+## Found and not mended
+
+A model tester saw that `vplc check` and `vplc deploy` warn "no coupler reaches" for the members of a message that a link feeds, and for tags in `unwired`. No test holds that yet.
+Nine of the fourteen projects that run have no outputs to print, so only their status was checked.

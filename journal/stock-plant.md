@@ -74,3 +74,11 @@ With 1% and with 5% of one host's packets lost for 18 s, neither 90 adapters nor
 - The first use of an interface or an `originator` still takes the kernel's lock on networks on the device thread. That blocked one for up to 18 ms while ten hosts started on one machine. It happens at a start, and when a deploy adds a controller.
 - Hosts and fields still have a keeper of devices each, `replica::Steward` and `field::DeviceKeeper`. Connecting, setting up, going safe and leaving are in the drivers, which both use. What is left differs: leases, terms and holds in one, and votes, rivals and a last attempt in the other. A third protocol needs only a driver.
 - In an overload the drill's rings dropped records, and its checker then called 154,000 outputs wrong, since it matches a device's outputs with scans by value. It now judges none past a hole, and the verdict is "not shown".
+
+## Found and not mended
+
+A model tester saw these, and no test holds them yet.
+
+- If only the primary stops hearing an adapter's inputs, by multicast or not, the adapter trips and the controller never moves. A drain cures it.
+- An added `stay_safe` adapter whose status never says "run" shows as absent for 12.5 s while it is in service.
+- One start of OpENer set the bit for lost edges once, with no cause found.

@@ -108,3 +108,8 @@ A scan now takes 0.5 to 0.6 ms. **No run with the task of 20 ms has held every d
 Three more runs are left out, since hosts crashed. Their build had mixed objects from the middle of a rebase. One of them had a single miss, in a stall, and no other gap over 1.60 periods.
 
 Before slices, such a plant tripped 179 times in 20 s, with a longest gap of 20.6 periods.
+
+## On a machine of its own
+
+Three drills of `bench/st/slow_task`, of 40 s with 20 kills, ran at 1fcb4908 on a virtual AMD EPYC of 32 cores. Their longest gaps were 1.66, **2.92 and 2.31** periods, with 0, 1 and 1 trips, and 17, 6 and 20 machine stops. So two periods held in one run of three.
+Both misses were takeovers with a floor of 1.0, in which the suspicion took 3.5 and 2.3 ms and the release 1.8 ms. The release is likely a slice that the successor ran first, which was not traced.

@@ -42,3 +42,28 @@ The hosts mostly wait, and the tail is in how they coordinate after a stall. So 
 ## At 1fcb4908
 
 The question for a machine of its own: after the work on storms and on late claims, where does the time go at full size, starts included?
+
+This is one run of 120 s with 20 kills (seed 21175), on a virtual AMD EPYC of 32 cores that ran nothing else. Its hypervisor took 1.6% of the CPUs' time, and the canary saw 762 machine stops. No output was wrong, and **1,328 couplers tripped.** The machine differs from the first table's, so the two do not show a gain. [Alternated runs](figures-0.8.0.md) do that.
+
+| Phase | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| From `vplc up` until a host's controllers are protected, in s, of 30 hosts | Not counted | 4.79 | 5.67 | | 6.24 |
+| Gap at a primary's death, 2 ms, of 147 controllers | 1.0 | 1.06 | 1.16 | 1.35 | 1.40 |
+| The same at 10 ms, of 171 | 1.0 | 1.03 | 1.15 | 1.31 | 1.31 |
+| The same at 100 ms, of 99 | 1.0 | 1.02 | 1.03 | 1.04 | 1.04 |
+| Any gap at 2 ms | 1.0 | | | 1.1 | **4.37** |
+| Any gap at 10 ms | 1.0 | | | 1.1 | 1.78 |
+| Any gap at 100 ms | 1.0 | | | 1.1 | 1.15 |
+| From an input to its output at 2 ms, near faults and misses | 0.5 | 0.99 | 1.01 | 1.06 | 2.98 |
+| Until a dead host's controllers have two standbys again | 3 ms | | | | 270 ms |
+
+The hosts' cores were 4.0 for the programs, 3.0 for vplc's own code, 2.8 in the kernel, 1.0 in the background and 11.3 polling. With the first table's limits that is 10.8 cores of work where 6.0 would do. The machine waited for its disk for 0.1% of its time.
+
+**What stands in the way:**
+
+- 99.99% of gaps at 2 ms are under 1.4 periods, and no death reached 1.5. The rest is in stalls, where the drill counted 1,648 misses as avoidable and 5,467 takeovers with no fault. [Standbys still trip more than none](amplified-storms.md) in a storm.
+- A scan costs four times the bare system calls in the kernel, and over three times its instructions in own code, with [a flat profile](scan-roofline.md).
+- Second standbys come back at the pace of fills, far from the link's limit. No output waits for that.
+- A start has a tail of a tenth of its time. What fills its first 4.8 s was not measured.
+
+[Thirty machines](thirty-machines.md) has the same table with one host to a machine.

@@ -48,6 +48,10 @@ void Stalls::close(std::span<const Interval> machine_stops, std::size_t hosts) {
   std::ranges::sort(threads_, {}, [](const OfThread& stall) { return stall.time.from; });
   std::ranges::sort(pauses_, {}, [](const Pause& pause) { return pause.time.from; });
   for (const Pause& pause : pauses_) longest_pause_ = std::max(longest_pause_, pause.time.length());
+  ended_by_.clear();
+  lanes_.clear();
+  field_threads_.clear();
+  confirmed_.clear();
   Instant latest = Instant::min();
   for (const OfThread& stall : threads_) {
     latest = std::max(latest, stall.time.until);
