@@ -2,7 +2,29 @@
 
 All runs had the plant of `vplc generate`, on virtual AMD EPYC machines of 32 cores that ran nothing else. They alternated with 0.7.0, with a fresh seed each, and every run is listed. None had a wrong output.
 
-## Twenty kills
+## Twenty kills, after the work on storms and late claims
+
+This is `vplc drill --duration 120s --kills 20`, at 1fcb4908. Every kill counted, and each run checked over 15 million scans. The seeds were 20733, 23067 and 28825 for 0.7.0, and 21152, 9993 and 25809.
+
+| | 0.7.0 | 1fcb4908 |
+|---|---|---|
+| Seconds for which other tenants held the CPUs | 1.3, 0.4, 0.7 | 1.0, 1.1, 0.4 |
+| Machine stops | 0, 0, 0 | 2, 0, 1 |
+| Longest gap at 2 ms | 2.66, 3.30, 1.97 | 2.25, 2.56, 1.85 |
+| At 10 ms | 1.78, 1.80, 3.96 | 1.44, 3.24, 1.31 |
+| At 100 ms | 1.23, 1.24, 1.23 | 1.08, 1.28, 1.08 |
+| Trips | 426, 3, 558 | 28, 506, 0 |
+| Unprovoked takeovers | 1,386, 640, 473 | 467, 597, 330 |
+| Overhead at 2 ms, in µs | 42.4, 38.4, 35.7 | **43.5, 38.9, 39.2** |
+| At 10 ms | 71.9, 64.9, 61.2 | **77.9, 71.6, 68.0** |
+| The largest host, in MB | 178, 193, 176 | **211, 198, 209** |
+
+The ranges of the gaps overlap, so three runs show no sure gain. [Three runs of 42 s](late-claims.md#the-result) had all held, which was too short a test.
+**The overhead is now 1.01 to 1.10 times that of 0.7.0,** where the runs below had 0.92 to 0.96. Which change costs that is not traced.
+
+All 534 misses had a floor under 1.5 periods. In the longest gaps at 2 ms, one or two lanes stalled for 1.5 to 4 ms. In that at 10 ms, two stalled for 13 ms near a kill. Why lanes stall on a machine with no other work is not known.
+
+## Twenty kills, before that work
 
 This is `vplc drill --duration 120s --kills 20`, at 2ab5e0a4. Every kill counted, and each run checked over 15 million scans.
 
