@@ -250,3 +250,12 @@ Findings that load may explain:
 - Three outputs came 2.4 to 2.6 periods apart under one fault or none, and stock devices paused for up to 3.6 periods. At the highest load, stock devices went safe twice during one deploy.
 
 Not checked: `vplc shutdown`, presses, racks, witnesses, `trust_disks`, event tasks, drives, gears and cams, EtherNet/IP, OPC UA, periods under 40 ms and large plants.
+
+## The repeat on df7153f9
+
+Ten runs of 100 s went side by side, beside the linter, with a fresh seed each. They had 111 faults, 11,729 confirmed writes and 1,838 late setpoints. No write was lost, no late setpoint was made, and no output was wrong.
+
+| Runs, with their seeds | Outcome |
+|---|---|
+| `single` 8212694, `multi3` 6597156, `multi4` 4124535, `periods` 12161205, `seats` 1553185, `tasks` 8945338, `roll` 16666216, `silent3` 10638813, `silent5` 15968696 | Passed |
+| `healing` 16370884 | **Failed.** [A move stalled](bugs/healing-stalls-while-a-seat-goes-back.md). One stream of another controller also stayed stale, which was not traced |

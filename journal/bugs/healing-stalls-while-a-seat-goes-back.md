@@ -3,6 +3,7 @@
 - **State.** Open.
 - **Found by** a model tester, in [the outside check](../outside-check-0.8.0.md), seed 6664985 of the run `healing`.
 - **How it showed.** There were seven hosts, and `heal_after` was 2 s. A controller with stock devices had e standing in for g. g came back with an old disk, and 1.6 s later d lost power. d had been the controller's standby earlier, but had no copy then. A second after that, the history said that the seat was to move from e to g. The status then showed `seats_changing` for 21 s, with no stand-in for d, while the five other controllers healed. It ended after a deploy and d's return. The controller kept its primary and standby, and nothing was lost.
+- **Seen again** at df7153f9, in seed 16370884. That controller had Modbus devices, one standby and four seats: c and b with its copies, and a and e standing in. The history said that a's seat was to go back to d, and its standby b lost power at about that time. It took e as its standby, and stayed in `seats_changing`. When c died 18 s later it ran on e alone, though a and d were up, and two writes were not confirmed. The move ended 87 s after it began, a second after b and c were back. Nothing was lost.
 - **Cause.** It was not traced. The move back may wait for the host that is gone, while healing waits for that move.
 - **To repeat it.** Run `series.sh` with `healing`. It showed in one of the three such runs that were not overloaded.
-- **Test.** None. It was seen once, and the order of events that brings it is not known.
+- **Test.** None. In both runs a host died within two seconds of the beginning of a move back, which is where a test should start.
