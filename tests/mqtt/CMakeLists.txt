@@ -1,2 +1,2 @@
 vplc_test(mqtt vplc_mqtt PkgConfig::toml)
-vplc_python_tests(mqtt test_sparkplug)
+vplc_python_tests(mqtt test_pulses test_sparkplug test_troubles)

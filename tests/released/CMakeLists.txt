@@ -10,7 +10,7 @@ foreach(part "upgrade_rolling;1;1" "upgrade_cases;1;3" "upgrade_cases;2;3" "upgr
            COMMAND sh -c "test -x $RELEASED || exit 77; exec \"$@\"" upgrade
                    ${VPLC_ISOLATE} /usr/bin/python3 -B -m run_part ${part})
   set_tests_properties(
-    released.${name} PROPERTIES RESOURCE_GROUPS 4,cpus:1 TIMEOUT 900 COST 90 SKIP_RETURN_CODE 77
+    released.${name} PROPERTIES RESOURCE_GROUPS 4,cpus:1 TIMEOUT 900 COST 99 SKIP_RETURN_CODE 77
     LABELS "real;slow;extended"
     ENVIRONMENT "VPLC=$<TARGET_FILE:vplc>;RELEASED=${program};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/e2e")
 endforeach()

@@ -1,1 +1,1 @@
-vplc_python_tests(web test_page)
+vplc_python_tests(web test_page test_program test_truth)
