@@ -38,3 +38,23 @@ With twelve hosts down to three there is no successor for the last three deaths.
 
 A host of a large plant knows only its own controllers, so each states its own load. All primaries that lose a host decide in the same second, and would all choose the idlest one. Hence the turn.
 Refusal by the newcomer was the alternative. It needs a way back to the primary, and races with the admission.
+
+## A death during a move
+
+The outside check found that [healing stalled](bugs/healing-stalls-while-a-seat-goes-back.md) if a host died while a seat went back. The simulator had 1,500 seeds of a death at a random step, and none failed.
+They all started the dead host again within a second, and the model had only promises of safety. So nothing asked whether a step ends while a host stays dead.
+
+The first guess, that the move waited for the dead host's disk, was wrong. The step had been stored. It waited for the leaving host to give up a vote that it had just been given back.
+A sweep of the death over each host and step then failed for stock devices at one step of about six, as on real processes. With no healing and a second death, it failed at most steps, and for four kinds of controller.
+
+| Option | Judgement |
+|---|---|
+| A leaving seat never votes | The move always ends. But a move back would then drop to one witness on purpose whenever another host is down, as for maintenance |
+| The silent member goes in its place | It needs a timer to tell a stall from a death. It also fails where the silent disk is one of two that have a write, since no host may go then |
+| Healing calls the move off, or acts within a step | It leaves out deploys, named hosts and drained ones, and waits for `heal_after` |
+| **The leaving seat stays in place of the silent one** | Chosen. It already did so as a voter. Now its step is taken back for that, and it is also the standby of last resort |
+
+Only the last was built. It changes no count and no message, since a closed seat is a full member until its step begins.
+The cost is that such a move shows `seats_changing` until the dead host is healed or back. The controller is protected meanwhile.
+
+With 24 seeds for each host, step and kind, no case failed.

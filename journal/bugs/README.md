@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 73
+## Open: 72
 
 ### Access
 
@@ -83,7 +83,6 @@
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
-- [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
@@ -123,7 +122,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 754
+## Closed: 755
 
 ### Access
 
@@ -847,6 +846,7 @@
 - [With all couplers off, the drain of a standby's host never ended](drain-never-ends-with-couplers-off.md)
 - [A drained host becomes a standby at the next takeover](drained-host-takes-a-copy.md)
 - [A further input reads 0 after an online change](further-input-reads-zero.md)
+- [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A controller was `lost` while its heir was about to take over](heir-passes-for-lost.md)
 - [Host needs both cards to start](host-needs-both-cards-to-start.md)
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)

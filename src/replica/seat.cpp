@@ -1,6 +1,7 @@
 #include "replica/seat.hpp"
 
 #include "replica/calls/anchor.hpp"
+#include "replica/roles/last_resort.hpp"
 #include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 
@@ -217,8 +218,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   // If it has paired this copy just now, though, silence would cost it a claim.
   const bool is_paired =
       copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
-  const bool takes_no_copy = context_.closed() || context_.only_witnesses() ||
-                             context_.departing() ||
+  const bool takes_no_copy = (context_.closed() && !is_last_resort(context_, context_.spec.seat)) ||
+                             context_.only_witnesses() || context_.departing() ||
                              context_.services.presence == Presence::draining;
   if (takes_no_copy && !(copy_ && copy_->has_base()) && !is_paired) return;
   // And this. A primary may remember this seat from before a revision rebuilt it.

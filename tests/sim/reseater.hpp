@@ -36,6 +36,8 @@ class Reseater {
 
   /// These hosts get no further layout, as if they could not reach the archive.
   std::uint64_t uninformed = 0;
+  /// If set, it chooses each next layout in place of the goal, given the members.
+  std::function<std::optional<deploy::Placement>(std::optional<std::uint8_t>)> steer;
 
  private:
   [[nodiscard]] std::vector<std::string> names_of(const Hosts& hosts) const {
@@ -77,10 +79,10 @@ class Reseater {
     if (!primary || !world_.host(*primary).responsive() || !world_.host(*primary).caught_up())
       return;
     const replica::SeatStatus status = world_.status(0);
-    const deploy::Placement next =
-        deploy::step_towards(placement_, goal_,
-                             deploy::members_in({.counted_seats = status.counted,
-                                                 .seats_changing = status.seats_changing}));
+    const std::optional<std::uint8_t> members = deploy::members_in(
+        {.counted_seats = status.counted, .seats_changing = status.seats_changing});
+    const deploy::Placement next = steer ? steer(members).value_or(placement_)
+                                         : deploy::step_towards(placement_, goal_, members);
     if (next.seats == placement_.seats && next.closed == placement_.closed &&
         next.order == placement_.order)
       return;

@@ -1,5 +1,6 @@
 #include "replica/roles/recruiter.hpp"
 
+#include "replica/roles/last_resort.hpp"
 #include "replica/start/save_times.hpp"
 
 namespace vplc::replica {
@@ -86,6 +87,10 @@ void Recruiter::on_report(const wire::Report& report, Instant arrived) {
   copy_.planner.on_report(report);
   Feed* feed = group_.find(report.seat);
   if (!report.willing && feed != nullptr && feed->paired()) feed->note_leaving();
+  if (group_.size() == 0 && copy_.planner.unwanted_for() > Duration() && report.fit &&
+      copy_.storage.is_kin(report.disk) && report.stored.epoch <= copy_.epoch &&
+      report.program == copy_.context.fingerprint && is_last_resort(copy_.context, report.seat))
+    recruit(report.seat, arrived);
   // A better seat may be about to answer too.
   reconsider_at_ = std::min(reconsider_at_, arrived + copy_.context.timing.patience / 4);
 }
@@ -128,7 +133,9 @@ void Recruiter::drop_unfit_learners(Instant now) {
   for (const Feed& feed : group_.feeds()) {
     if (feed.standing() != Standing::learner) continue;
     // A host that drains may have been reported as empty already, and be about to be switched off.
-    const bool leaving = is_closed(feed.peer().seat) || (feed.leaving() && group_.size() > 0);
+    const bool is_needed = group_.size() == 0 && is_last_resort(copy_.context, feed.peer().seat);
+    const bool leaving =
+        (is_closed(feed.peer().seat) && !is_needed) || (feed.leaving() && group_.size() > 0);
     if (leaving || feed.silent_since() <= long_ago) unfit |= bit(feed.peer().seat);
   }
   for (const SeatIndex seat : Bits(unfit)) {

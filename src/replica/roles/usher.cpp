@@ -7,7 +7,7 @@ constexpr Duration kShortestInterval = 10ms;
 constexpr Duration kLongestInterval = 1s;
 /// A seat that is up answers at once, whatever its disk does.
 constexpr Duration kRoundTime = 50ms;
-/// A step that too few disks have stored by then is taken back.
+/// A step that has not ended by then is taken back, since no other can begin meanwhile.
 constexpr Duration kPatienceWithStep = 3s;
 
 wire::Members made_plain(wire::Members members) {
@@ -144,10 +144,11 @@ std::optional<wire::Members> Usher::next_members(bool has_unsaved_writes, Instan
   // Or a successor might not reach a newcomer, or take the step back.
   const bool all_agree = (last_.with_other_layout & context.members.present()) == 0 &&
                          (group_.seats() & ~last_.heard) == 0;
-  return context.spec.past.seats_change && all_agree ? begin_step() : std::nullopt;
+  return context.spec.past.seats_change && all_agree ? begin_step(has_unsaved_writes)
+                                                     : std::nullopt;
 }
 
-std::optional<wire::Members> Usher::begin_step() const {
+std::optional<wire::Members> Usher::begin_step(bool has_unsaved_writes) const {
   const Context& context = copy_.context;
   const Members& members = context.members;
   const auto can_end = [&](std::uint64_t next) {
@@ -161,7 +162,7 @@ std::optional<wire::Members> Usher::begin_step() const {
   for (const std::uint64_t going : {absent, unneeded & ~last_.heard, unneeded & ~members.open()}) {
     for (const std::size_t place : Bits(std::uint64_t{next.former})) {
       const std::uint64_t seat = bit(members.number_of(place));
-      if ((going & seat) == 0 || !can_end(members.all() & ~seat)) continue;
+      if ((going & seat) == 0 || has_unsaved_writes || !can_end(members.all() & ~seat)) continue;
       next.seats &= ~bit(place);
       return next;
     }
@@ -188,14 +189,14 @@ std::optional<wire::Members> Usher::end_step(bool has_unsaved_writes, Instant no
   const wire::Members& joint = members.list();
   // One that an earlier run left behind enters the ledger first, and so gets this epoch.
   if (copy_.ledger().members() != joint) return joint;
-  if (!is_stored()) {
-    const bool is_overdue = now > changed_at_ + kPatienceWithStep + context.timing.abandonment;
-    return is_overdue ? std::optional(reversed(joint)) : std::nullopt;
-  }
+  const bool is_overdue = now > changed_at_ + kPatienceWithStep + context.timing.abandonment;
+  const auto waiting = is_overdue ? std::optional(reversed(joint)) : std::nullopt;
+  if (!is_stored()) return waiting;
   for (const std::size_t place : Bits(std::uint64_t{joint.former} & ~std::uint64_t{joint.seats})) {
     const std::uint64_t seat = bit(members.number_of(place)) & members.present();
-    if ((seat & members.wanted() & last_.heard) != 0) return reversed(joint);
-    if ((seat & engaged()) != 0 || has_unsaved_writes) return std::nullopt;
+    // It is wanted again, or votes in place of a seat that has fallen silent.
+    if ((seat & (members.wanted() | engaged()) & last_.heard) != 0) return reversed(joint);
+    if ((seat & engaged()) != 0 || has_unsaved_writes) return waiting;
   }
   return made_plain(joint);
 }

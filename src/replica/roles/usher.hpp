@@ -5,6 +5,7 @@
 //    have stored in this primary's epoch.
 //  - A host comes in only when it has caught up. It goes out only with no copy and no vote, and
 //    once the disks that stay have every confirmed write.
+//  - No step waits for a host that is gone, which spec/steps checks.
 #pragma once
 
 #include "replica/roles/group.hpp"
@@ -49,7 +50,7 @@ class Usher {
   [[nodiscard]] bool is_stored() const;
   /// The seats that have a copy or a vote.
   [[nodiscard]] std::uint64_t engaged() const;
-  [[nodiscard]] std::optional<wire::Members> begin_step() const;
+  [[nodiscard]] std::optional<wire::Members> begin_step(bool has_unsaved_writes) const;
   [[nodiscard]] std::optional<wire::Members> end_step(bool has_unsaved_writes, Instant now) const;
 
   Copy& copy_;
