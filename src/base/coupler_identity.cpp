@@ -55,6 +55,10 @@ CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const DeviceMap* de
       mix(enip->has_output_header, enip->has_input_header);
       for (const std::uint8_t byte : enip->path) mix(byte);
     }
+    if (const std::optional<ProfinetStation>& station = device->profinet) {
+      for (const ProfinetSubmodule& each : station->submodules)
+        mix(each.slot, each.subslot, each.module_id, each.submodule_id, each.inputs, each.outputs);
+    }
     mix(device->reads.size());
     for (const std::vector<ModbusBlock>* blocks : {&device->reads, &device->writes}) {
       for (const ModbusBlock& block : *blocks) {

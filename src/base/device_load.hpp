@@ -5,9 +5,10 @@
 
 namespace vplc {
 
-/// Packets each way for an adapter, and requests for a Modbus device.
+/// Packets each way for an adapter or a station, and requests for a Modbus device.
 inline double messages_per_second(const DeviceMap& device, Duration period) {
   if (device.enip) return 1000 / to_ms(device.enip->rpi);
+  if (device.profinet) return 1000 / to_ms(device.profinet->cycle);
   const std::size_t requests =
       device.reads.size() + device.writes.size() + (device.watchdog_register ? 1 : 0);
   return static_cast<double>(requests) * 1000 /
@@ -20,7 +21,7 @@ inline constexpr double kSecondsPerStockRequest = 17e-6;
 /// In cores.
 inline double cpu_of_device(const DeviceMap& device, Duration period) {
   return messages_per_second(device, period) *
-         (device.enip ? kSecondsPerAdapterPacket : kSecondsPerStockRequest);
+         (device.is_cyclic() ? kSecondsPerAdapterPacket : kSecondsPerStockRequest);
 }
 
 /// A takeover doubles a thread's load, and all of its devices wait for each other then.

@@ -1,4 +1,4 @@
-// A stock device, of Modbus TCP or EtherNet/IP, as the plant description gives it.
+// A stock device, of Modbus TCP, EtherNet/IP or PROFINET, as the plant description gives it.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/enip_connection.hpp"
+#include "base/profinet_station.hpp"
 #include "base/time.hpp"
 
 namespace vplc {
@@ -80,7 +81,11 @@ struct DeviceMap {
   NamedAddress second_address{};
   /// It speaks EtherNet/IP instead. Of the above, only `coupler`, `address` and `poll` then count.
   std::optional<EnipConnection> enip{};
+  /// The same for PROFINET.
+  std::optional<ProfinetStation> profinet{};
 
+  /// Both ends send every `poll`, unasked, and nothing acknowledges outputs.
+  [[nodiscard]] bool is_cyclic() const { return enip || profinet; }
   [[nodiscard]] std::vector<NamedAddress> addresses() const {
     return second_address.port == 0 ? std::vector{address} : std::vector{address, second_address};
   }

@@ -95,6 +95,12 @@ static void from_json(const Json& nlohmann_json_j, EnipConnection& nlohmann_json
   nlohmann_json_t.multicast = nlohmann_json_j.value("multicast", false);
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetRecord, index, data)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetSubmodule, api, slot, subslot, module_id, submodule_id,
+                                   inputs, outputs, records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetStation, name, vendor_id, device_id, instance,
+                                   controller_mac, cycle, hold_factor, submodules)
+
 #define VPLC_DEVICE_KEYS \
   coupler, address, unit, poll, reads, writes, setup, watchdog_register, watchdog_value
 
@@ -104,6 +110,7 @@ static void to_json(Json& nlohmann_json_j, const DeviceMap& nlohmann_json_t) {
   if (nlohmann_json_t.coil_function != 0) NLOHMANN_JSON_TO(coil_function)
   if (nlohmann_json_t.second_address.port != 0) NLOHMANN_JSON_TO(second_address)
   if (nlohmann_json_t.enip) NLOHMANN_JSON_TO(enip)
+  if (nlohmann_json_t.profinet) NLOHMANN_JSON_TO(profinet)
 }
 
 static void from_json(const Json& nlohmann_json_j, DeviceMap& nlohmann_json_t) {
@@ -112,6 +119,7 @@ static void from_json(const Json& nlohmann_json_j, DeviceMap& nlohmann_json_t) {
   nlohmann_json_t.coil_function = nlohmann_json_j.value("coil_function", 0);
   nlohmann_json_t.second_address = nlohmann_json_j.value("second_address", NamedAddress());
   if (nlohmann_json_j.contains("enip")) NLOHMANN_JSON_FROM(enip)
+  if (nlohmann_json_j.contains("profinet")) NLOHMANN_JSON_FROM(profinet)
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IoMap, couplers, segments, devices, added, removed)
@@ -130,6 +138,19 @@ bool is_sound(const CouplerMap& coupler) {
          coupler.substitute.size() <= coupler.inputs.size &&
          coupler.latched_bits.size() <= kMaxLatchedBits &&
          std::ranges::all_of(coupler.latched_bits, is_input);
+}
+
+bool is_sound(const ProfinetStation& station, const CouplerMap& coupler) {
+  std::size_t inputs = 0;
+  std::size_t outputs = 0;
+  for (const ProfinetSubmodule& each : station.submodules) {
+    inputs += each.inputs;
+    outputs += each.outputs;
+  }
+  return inputs == coupler.inputs.size && outputs == coupler.outputs.size &&
+         station.cycle >= std::chrono::milliseconds(1) && station.cycle <= kLongestProfinetCycle &&
+         station.name.size() <= kMaxProfinetNameBytes &&
+         std::max(station.frame_bytes(true), station.frame_bytes(false)) <= kMaxProfinetFrameBytes;
 }
 
 std::size_t bytes_of(const std::vector<ModbusBlock>& blocks) {
@@ -167,6 +188,7 @@ bool is_sound(const IoMap& io) {
       return enip->rpi > Duration() && enip->rpi <= io.couplers[device.coupler].watchdog &&
              enip->timeout_code <= kLastEnipTimeoutCode && enip->path.size() <= kMaxEnipPathBytes;
     }
+    if (device.profinet) return is_sound(*device.profinet, io.couplers[device.coupler]);
     return bytes_of(device.reads) == io.couplers[device.coupler].inputs.size &&
            bytes_of(device.writes) == io.couplers[device.coupler].outputs.size;
   };

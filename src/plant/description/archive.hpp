@@ -9,6 +9,16 @@
 
 namespace vplc::plant {
 
+template <typename Optional>
+void visit_optional(Optional& optional, auto& io) {
+  bool has_value = optional.has_value();
+  io(has_value);
+  if constexpr (!std::is_const_v<Optional>) {
+    if (has_value) optional.emplace();
+  }
+  if (optional) io(*optional);
+}
+
 /// The bindings stop compiling when a type gains a member, so none can be left out unnoticed.
 template <typename Part>
 void visit_members(Part& part, auto& io) {
@@ -27,15 +37,17 @@ void visit_members(Part& part, auto& io) {
     io(part.ip, part.port, part.machine);
   } else if constexpr (std::is_same_v<Type, DeviceMap>) {
     auto& [coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value,
-           register_function, coil_function, second_address, enip] = part;
+           register_function, coil_function, second_address, enip, profinet] = part;
     io(coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value,
        register_function, coil_function, second_address);
-    bool has_enip = enip.has_value();
-    io(has_enip);
-    if constexpr (!std::is_const_v<Part>) {
-      if (has_enip) enip.emplace();
-    }
-    if (enip) io(*enip);
+    visit_optional(enip, io);
+    visit_optional(profinet, io);
+  } else if constexpr (std::is_same_v<Type, ProfinetStation>) {
+    auto& [name, vendor, device, instance, mac, cycle, hold_factor, submodules] = part;
+    io(name, vendor, device, instance, mac, cycle, hold_factor, submodules);
+  } else if constexpr (std::is_same_v<Type, ProfinetSubmodule>) {
+    auto& [api, slot, subslot, module_id, submodule_id, inputs, outputs, records] = part;
+    io(api, slot, subslot, module_id, submodule_id, inputs, outputs, records);
   } else if constexpr (std::is_same_v<Type, EnipConnection>) {
     auto& [originator, rpi, timeout, path, output_header, input_header, multicast] = part;
     io(originator, rpi, timeout, path, output_header, input_header, multicast);

@@ -30,6 +30,16 @@ std::string describe(const DeviceMap& device) {
                         enip->has_input_header);
     if (enip->multicast) text += "multicast;";
   }
+  if (const std::optional<ProfinetStation>& station = device.profinet) {
+    text += fmt::format("profinet {} {} {} {} {} {};", station->name, station->vendor_id,
+                        station->device_id, station->instance, station->controller_mac,
+                        station->hold_factor);
+    for (const ProfinetSubmodule& each : station->submodules) {
+      text += fmt::format("{} {} {} {} {} {} {};", each.api, each.slot, each.subslot,
+                          each.module_id, each.submodule_id, each.inputs, each.outputs);
+      for (const auto& [index, data] : each.records) text += fmt::format("{} {};", index, data);
+    }
+  }
   return text;
 }
 

@@ -13,6 +13,7 @@
 #include "plant/description/read_io.hpp"
 #include "plant/description/read_links.hpp"
 #include "plant/description/read_networks.hpp"
+#include "plant/description/read_profinet.hpp"
 #include "plant/description/read_scada.hpp"
 #include "plant/description/toml_text.hpp"
 #include "plant/placement/placement.hpp"
@@ -178,6 +179,7 @@ class Reader {
     std::move(links_).finish(plant_);
     check_direct_addresses(plant_);
     check_enip_addresses(plant_);
+    check_profinet_stations(plant_);
     assign_seats(plant_, partners_);
     return std::move(plant_);
   }

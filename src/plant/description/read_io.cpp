@@ -8,6 +8,7 @@
 #include "base/number.hpp"
 #include "plant/description/read_enip.hpp"
 #include "plant/description/read_modbus.hpp"
+#include "plant/description/read_profinet.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -70,12 +71,13 @@ class Area {
 
 class IoReader {
  public:
-  IoReader(const Table& controller, Duration period, Level rules, const EdsFiles& eds_files)
-      : eds_files_(eds_files),
-        rules_(rules),
-        period_(period),
+  IoReader(const Table& controller, const Controller& owner, const EdsFiles& eds_files)
+      : owner_(owner),
+        eds_files_(eds_files),
+        rules_(owner.dialect.rules),
+        period_(owner.period),
         shortest_watchdog_((controller.find("device") ? kDirectWatchdogPeriods : kWatchdogPeriods) *
-                           period),
+                           period_),
         watchdog_(shortest_watchdog_) {
     if (const auto value = controller.find("watchdog")) watchdog_ = read_watchdog(*value);
     if (const auto value = controller.find("status_at")) status_at_ = read_offset(*value, "%IB");
@@ -122,8 +124,11 @@ class IoReader {
       value.refuse(fmt::format("a controller drives at most {} devices", kMaxDirectDevices));
     }
     const toml::table* const table = value.node().as_table();
-    if (table == nullptr || !(table->contains("modbus") || table->contains("enip"))) {
-      value.refuse("a device needs a table [controller.device.modbus] or [controller.device.enip]");
+    if (table == nullptr ||
+        !(table->contains("modbus") || table->contains("enip") || table->contains("profinet"))) {
+      value.refuse(
+          "a device needs a table [controller.device.modbus], [controller.device.enip] or "
+          "[controller.device.profinet]");
     }
     read_coupler(value, addresses);
   }
@@ -210,10 +215,21 @@ class IoReader {
     io_.devices.back().coupler = io_.couplers.size();
   }
 
+  void read_station(const Value& value, const Table& table, CouplerMap& coupler) {
+    if (table.find("modbus") || table.find("enip"))
+      value.refuse("a device has only one of 'modbus', 'enip' and 'profinet'");
+    if (!io_.segments.empty())
+      value.refuse("a PROFINET station cannot be behind a field: make it a [[controller.device]]");
+    if (const auto own = table.find("own_watchdog"))
+      own->refuse("a station is told its timeout, which follows from 'watchdog': leave this out");
+    io_.devices.push_back(read_profinet(value, owner_, coupler));
+    io_.devices.back().coupler = io_.couplers.size();
+  }
+
   void read_in_full(const Value& value, CouplerMap& coupler, AddressBook& addresses) {
     const Table table = value.table({"name", "inputs", "outputs", "inputs_at", "outputs_at", "safe",
                                      "substitute", "watchdog", "status_at", "latch", "stay_safe",
-                                     "hold_inputs", "own_watchdog", "modbus", "enip"});
+                                     "hold_inputs", "own_watchdog", "modbus", "enip", "profinet"});
     if (const auto name = table.find("name")) coupler.name = name->name();
     if (const auto size = table.find("inputs")) {
       coupler.inputs.size = size->integer(0, kMaxCouplerBytes);
@@ -230,6 +246,7 @@ class IoReader {
         device->refuse("only a [[controller.device]] can have a 'second_address'");
     }
     if (const auto device = table.find("enip")) read_adapter(*device, table, coupler, addresses);
+    if (const auto device = table.find("profinet")) read_station(*device, table, coupler);
     if (const auto at = table.find("inputs_at")) coupler.inputs.offset = read_offset(*at, "%IB");
     if (const auto at = table.find("outputs_at")) coupler.outputs.offset = read_offset(*at, "%QB");
     if (const auto at = table.find("status_at")) coupler.status_offset = read_offset(*at, "%IB");
@@ -257,6 +274,7 @@ class IoReader {
     }
   }
 
+  const Controller& owner_;
   const EdsFiles& eds_files_;
   Level rules_;
   Duration period_;
@@ -274,7 +292,7 @@ class IoReader {
 
 void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
              AddressBook& addresses) {
-  IoReader reader(table, controller.period, controller.dialect.rules, eds_files);
+  IoReader reader(table, controller, eds_files);
   for (const Value& segment : table.list("segment")) reader.read_segment(segment, addresses);
   for (const Value& device : table.list("device")) reader.read_device(device, addresses);
   std::move(reader).finish(controller);

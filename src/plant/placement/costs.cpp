@@ -110,7 +110,7 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
     for (const DeviceMap& device : controller.io.devices) {
       const CouplerMap& coupler = controller.io.couplers[device.coupler];
       const double messages = messages_per_second(device, controller.period);
-      const double exchanges = device.enip ? messages : rate;
+      const double exchanges = device.is_cyclic() ? messages : rate;
       work.bits_in += 8 * (messages * kStockHeaderBytes + exchanges * coupler.inputs.size);
       work.bits_out += 8 * (messages * kStockHeaderBytes + exchanges * coupler.outputs.size);
     }
@@ -162,7 +162,7 @@ double cpu_of_exchanges(const Controller& controller, double of_adapter, double 
   for (const DeviceMap& device : controller.io.devices) {
     if (!has_bit(controller.io.in_use(), device.coupler)) continue;
     cores += messages_per_second(device, controller.period) *
-             (device.enip ? of_adapter : of_modbus_request);
+             (device.is_cyclic() ? of_adapter : of_modbus_request);
   }
   return cores;
 }
