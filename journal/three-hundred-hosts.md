@@ -109,11 +109,20 @@ A machine's packets were counted by their first message, for one second.
 
 ### The window
 
-[The patch](unfinished/survey-window.patch) lets a lane have 128 surveys with no answer, as TCP does with bytes. Those to a host that has not answered for 3 s do not count, so a dead host holds up nothing.
+[The patch](survey-window.patch) lets a lane have 128 surveys with no answer, as TCP does with bytes. Those to a host that has not answered for 3 s do not count, so a dead host holds up nothing.
 It cut the surveys to a seventh, and with it the plant started where 0.7.0 did not. That is one run of each, and the builds differ in more than the window.
 
-It is not in the product. It does not end the storm after a rack's death, it makes the last starts slow, and two tests of the simulator fail with it:
-`FirstScan.NorIsOneThatWasCutOffAsItPairedItsStandby`, with two standbys and ten records, and `Recovery.ADeathJustAfterASlowSpellTripsNothing`, with seed 5. Neither is traced.
-The first has one controller, which should hardly fill the window. So the patch may only shift its timing, and **that may be a fault of the start which the test's other cases miss.**
+**It was rejected.** It does not end the storm after a rack's death, it makes the last starts slow, and it delays a small plant's start after a short cut.
 
-To try next: give the simulator a machine's limit of packets, so that this shows without a cluster. Then put fills under the same window, and let the history send a storm's trips as counts.
+That last showed as `FirstScan.NorIsOneThatWasCutOffAsItPairedItsStandby`. We guessed that one controller could hardly fill the window, and so that the patch had only uncovered a fault of the start. That was wrong.
+A primary that is cut off before its first scan warns the other seats once a period, by a survey. At 2 ms it sent 536 in a cut of half a second. The window counted them, since those hosts had answered lately, but did not hold them back.
+It then stayed shut for seconds after the cut, for the very surveys that find a standby. So one controller's lost surveys would also keep all others of its lane from finding theirs.
+
+| Build | Starts that were cut at one of 18 records | Not protected 3 s after the cut | Started from an old disk |
+|---|--:|--:|--:|
+| With the window | 720 | 24 | Not tried |
+| Without | 3,600 | 0 | 0 |
+
+All 24 were protected within 20 s more. `Recovery.ADeathJustAfterASlowSpellTripsNothing` had failed with the patch too, with seed 5. On a later build it passes with the patch, and that failure was not traced.
+
+To try next: give the simulator a machine's limit of packets, so that this shows without a cluster. Then let a window count only what it can hold back, put fills under it, and let the history send a storm's trips as counts.
