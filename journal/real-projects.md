@@ -92,7 +92,10 @@ For CFC, two other public readers take the order of the list too, and in project
 - That project 17 needed SFC and FBD. Its chart has one step, its diagram is empty, and nothing calls either.
 - That the manual in project 3 describes the library that it uses. The project has the member names of an earlier version, so both spellings are there.
 
-## Found and not mended
+## Warnings that the description answers
 
-A model tester saw that `vplc check` and `vplc deploy` warn "no coupler reaches" for the members of a message that a link feeds, and for tags in `unwired`. No test holds that yet.
+A model tester saw `vplc check` and `vplc deploy` warn "no coupler reaches" for the members of a message that a link feeds, and for tags in `unwired`. So they did for `%I*` variables and axes. The compiler cannot know, since controllers with different links share one compiled program. A warning now keeps the names that it is about, and is put into words for each controller.
+
+## What is not checked
+
 Nine of the fourteen projects that run have no outputs to print, so only their status was checked.

@@ -124,8 +124,10 @@ std::vector<std::string> try_programs(plant::Plant& plant, const Programs& progr
         sent[sender].empty() ? std::nullopt : std::optional(sent[sender][place])};
   });
   std::set<std::string> of_code;
-  for (const auto& program : programs) {
-    std::ranges::move(program->warnings(), std::inserter(of_code, of_code.end()));
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    const auto& program = programs[index];
+    std::ranges::move(plant::warnings_of_code(plant.controllers[index], program),
+                      std::inserter(of_code, of_code.end()));
     if (list_changes) std::ranges::move(program->changes(), std::inserter(of_code, of_code.end()));
   }
   warnings.insert(warnings.end(), of_code.begin(), of_code.end());

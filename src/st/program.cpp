@@ -123,7 +123,8 @@ class CompiledProgram final : public Program {
     for (Tag& tag : tags) complete(tag);
     return tags;
   }
-  [[nodiscard]] std::vector<std::string> warnings() const override { return warnings_; }
+  [[nodiscard]] std::vector<std::string> warnings() const override { return lines_of(warnings_); }
+  [[nodiscard]] std::span<const Warning> all_warnings() const { return warnings_; }
   [[nodiscard]] std::vector<std::string> changes() const override { return changes_; }
   [[nodiscard]] std::span<const std::string> unwired_inputs() const override { return unwired_; }
   [[nodiscard]] const std::string& layout() const override { return layout_; }
@@ -281,7 +282,7 @@ class CompiledProgram final : public Program {
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> places_;
   std::map<std::uint32_t, std::string> causes_;
-  std::vector<std::string> warnings_;
+  std::vector<Warning> warnings_;
   std::vector<std::string> changes_;
   Meanings meanings_;
   std::vector<std::string> unwired_;
@@ -312,6 +313,11 @@ Bytes set_up_with(const Program& program, std::span<const GivenValue> values) {
 
 const Meanings& meanings_of(const Program& program) {
   return dynamic_cast<const CompiledProgram&>(program).meanings();
+}
+
+std::span<const Warning> warnings_in(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->all_warnings() : std::span<const Warning>();
 }
 
 const Origin& origin_of(const Program& program) {

@@ -15,7 +15,7 @@ struct Translation {
   ImagePlan plan;
   std::vector<SlowTask> slow_tasks;
   EmittedProgram emitted;
-  std::vector<std::string> warnings;
+  std::vector<Warning> warnings;
   std::vector<std::string> changes;
   Meanings meanings;
   std::vector<std::string> unwired_inputs;

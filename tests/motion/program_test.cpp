@@ -71,7 +71,8 @@ TEST(Wiring, MustBeWholeOrBeSaidToBeAbsent) {
   };
   const st::Translation encoder = st::translate({{"main.st", wired("AXIS_REF", "")}}, {});
   EXPECT_THAT(encoder.unwired_inputs, testing::ElementsAre("Main.a[1]"));
-  EXPECT_THAT(encoder.warnings, testing::ElementsAre(HasSubstr("'Main.a[1]' has no drive")));
+  EXPECT_THAT(lines_of(encoder.warnings),
+              testing::ElementsAre(HasSubstr("'Main.a[1]' has no drive")));
   EXPECT_THAT(errors_of(wired("AXIS_REF_VIRTUAL", "")), HasSubstr("is virtual"));
   EXPECT_THAT(errors_of(wired("AXIS_REF", "Main.a[2].Drive.TargetPosition AT %QD0 : DINT;")),
               HasSubstr("Main.a[2].Drive.ControlWord needs one"));

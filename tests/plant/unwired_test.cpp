@@ -1,9 +1,14 @@
 #include "plant/description/unwired.hpp"
 
 #include "plant/scratch.hpp"
+#include "st/logix_export.hpp"
 
 namespace vplc::plant {
 namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
 
 class Unwired : public Scratch {
  protected:
@@ -17,6 +22,23 @@ class Unwired : public Scratch {
       program = "p.st"
       )" + keys);
     return warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]);
+  }
+
+  /// Of the controller `tank`, beside `mixer`.
+  std::vector<std::string> of_code(const std::string& file, const std::string& more) {
+    write_file(folder_ / "mixer.st", "PROGRAM P VAR Level, Got : REAL; END_VAR END_PROGRAM");
+    const Plant plant = described(R"(
+      host = [{ name = "a", address = "127.0.0.1:4100" }]
+      [[controller]]
+      name = "mixer"
+      period = "10ms"
+      program = "mixer.st"
+      [[controller]]
+      name = "tank"
+      period = "10ms"
+      program = ")" + file + "\"\n" +
+                                  more);
+    return warnings_of_code(plant.controllers[1], check_programs(plant)[1]);
   }
 };
 
@@ -79,6 +101,38 @@ TEST_F(Unwired, AnInputWithNoAddressNeedsConsent) {
               refuses("for good: P.Doors[2].Shut. Give"));
   EXPECT_EQ(warning(io + "unwired = ['P.Spare', 'P.Doors']"), "");
   EXPECT_EQ(warning(""), "");
+}
+
+TEST_F(Unwired, NoWarningNamesWhatHasConsent) {
+  write_file(folder_ / "p.st", R"(
+    FUNCTION_BLOCK Door VAR Shut AT %I* : BOOL; END_VAR END_FUNCTION_BLOCK
+    PROGRAM P VAR Spare AT %I* : INT; Doors : ARRAY[1..2] OF Door; Belt : AXIS_REF; END_VAR
+    END_PROGRAM)");
+  EXPECT_THAT(of_code("p.st", ""), testing::SizeIs(3));
+  EXPECT_THAT(of_code("p.st", "unwired = ['P.Spare', 'P.Doors[1]', 'P.Belt']"),
+              ElementsAre(HasSubstr("'Shut' has no address")));
+  EXPECT_THAT(of_code("p.st", "unwired = ['*']"), IsEmpty());
+}
+
+TEST_F(Unwired, NoWarningNamesWhatALinkFeedsOrSends) {
+  const auto message = [](std::string_view name, std::string_view type) {
+    return fmt::format(
+        "<Tag Name='{}' DataType='MESSAGE'><Data Format='Message'><MessageParameters "
+        "MessageType='CIP Data Table {}' RequestedLength='1' LocalElement='Level'/></Data></Tag>",
+        name, type);
+  };
+  const st::l5x::Project project{
+      .tags = st::l5x::tags("Level:REAL") + message("Get", "Read") + message("Put", "Write"),
+      .routines = st::l5x::ladder({"MSG(Get)", "MSG(Put)"})};
+  write_file(folder_ / "p.L5X", project.text());
+  const std::string reply = "[[link]]\nfrom = 'mixer.Level'\nto = 'tank.Get:Message.Reply'\n";
+  EXPECT_THAT(of_code("p.L5X", reply),
+              ElementsAre(HasSubstr("reaches 'Get:Message.Connected'; give it"),
+                          HasSubstr("reaches 'Put:Message.Connected'")));
+  EXPECT_THAT(of_code("p.L5X", "unwired = ['Put:Message.Connected']\n" + reply +
+                                   "valid = 'Get:Message.Connected'\n[[link]]\n"
+                                   "from = 'tank.Put:Message.Request'\nto = 'mixer.Got'"),
+              IsEmpty());
 }
 
 }  // namespace

@@ -411,7 +411,7 @@ TEST(Logix, TheDescriptionGivesTagsAddresses) {
   EXPECT_EQ(forced.bit, 3);
   EXPECT_FALSE(program.find_tag("Eye").writable);
   EXPECT_TRUE(program.find_tag("Local:1:I.Data.8").writable);
-  EXPECT_THAT(translate({{"a", project.text()}}, {}).warnings,
+  EXPECT_THAT(lines_of(translate({{"a", project.text()}}, {}).warnings),
               Contains(HasSubstr("no coupler reaches 'Local:1:I.Data.2', 'Local:1:I.Data.9';")));
   for (const auto& [tag, address, message] :
        {std::tuple("Local:1:I.Data", "%IW2", "has been given an address already"),

@@ -18,6 +18,7 @@
 #include "deploy/plan/seat_count.hpp"
 #include "deploy/revision/ancestry.hpp"
 #include "deploy/revision/program_copy.hpp"
+#include "plant/description/unwired.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -50,7 +51,8 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
         old->second.files == files.revision.controllers.at(name).files) {
       continue;
     }
-    std::ranges::move(files.programs[index]->warnings(), std::inserter(warnings, warnings.end()));
+    std::ranges::move(plant::warnings_of_code(plant.controllers[index], files.programs[index]),
+                      std::inserter(warnings, warnings.end()));
   }
   for (const std::string& text : warnings) fmt::print(stderr, "warning: {}\n", text);
   return std::move(files.revision);

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "plant/description/link_programs.hpp"
 #include "st/links.hpp"
+#include "st/syntax/warning.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::plant {
@@ -117,15 +119,30 @@ bool is_linked(const st::Program& program, const std::string& name) {
   return program.links() != nullptr && st::feed_of(program, program.find_tag(name)) != nullptr;
 }
 
+bool needs_no_address(const Controller& controller, const st::Program& program,
+                      const std::string& name) {
+  const auto consents = [&](const std::string& pattern) { return covers(pattern, name); };
+  if (std::ranges::any_of(controller.unwired, consents)) return true;
+  const auto inputs = program.unwired_inputs();
+  if (std::ranges::find(inputs, name) != inputs.end()) return is_linked(program, name);
+  return std::ranges::any_of(controller.links.outgoing, consents, &OutgoingLink::from);
+}
+
 }  // namespace
+
+std::vector<std::string> warnings_of_code(const Controller& controller,
+                                          std::shared_ptr<const st::Program> program) {
+  program = with_links(controller, std::move(program));
+  return st::lines_of(st::warnings_in(*program), [&](const std::string& name) {
+    return needs_no_address(controller, *program, name);
+  });
+}
 
 std::string find_unaddressed(const Controller& controller, const st::Program& program) {
   if (controller.io.couplers.empty() && controller.links.outgoing.empty()) return "";
   std::vector<std::string> names;
   for (const std::string& name : program.unwired_inputs()) {
-    const auto consents = [&](const std::string& pattern) { return covers(pattern, name); };
-    if (std::ranges::none_of(controller.unwired, consents) && !is_linked(program, name))
-      names.push_back(name);
+    if (!needs_no_address(controller, program, name)) names.push_back(name);
   }
   if (names.empty()) return "";
   return fmt::format(

@@ -16,4 +16,8 @@ std::string find_partly_wired(const Controller& controller, const st::Program& p
 /// controller that drives no coupler and no link needs none of those. `program` has its links.
 std::string find_unaddressed(const Controller& controller, const st::Program& program);
 
+/// The compiler's warnings, but for those of variables that have a link or consent in `unwired`.
+std::vector<std::string> warnings_of_code(const Controller& controller,
+                                          std::shared_ptr<const st::Program> program);
+
 }  // namespace vplc::plant

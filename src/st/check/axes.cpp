@@ -68,9 +68,11 @@ Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagno
     const std::string way =
         is_of_logix(axis) ? "[controller.tags]"
                           : fmt::format("a VAR_CONFIG, or declare it as {}", kVirtualAxisType);
-    diagnostics.warn(position, fmt::format("'{}' has no drive, so it is only simulated; give its "
-                                           "Drive addresses in {}",
-                                           name, way));
+    diagnostics.warn_of_unwired(position, name, [way](auto axes) {
+      return fmt::format(
+          "'{}' has no drive, so it is only simulated; give its Drive addresses in {}",
+          axes.front(), way);
+    });
   }
   if (wired.empty()) return Wiring::none;
   if (is_virtual) fail(position, "'{}' is virtual, so it takes no addresses", name);

@@ -165,7 +165,11 @@ void Checker::warn_of_unwired_instances() {
             declared != declarations_.end() ? declared->second->open_area : std::nullopt) {
       if (names != wired.end() && names->second.contains(name)) return;
       if (upper(area->text) == "%I") diagnostics_.note_unwired(name);
-      return diagnostics_.warn(variable.position, no_address(name));
+      const bool is_in_all = unwired_.contains(variable.position);
+      return diagnostics_.warn_of_unwired(
+          variable.position, name, [is_in_all, member = variable.name](auto instances) {
+            return no_address(is_in_all ? member : instances.front());
+          });
     }
     const Type* innermost = &type;
     while (innermost->is(Kind::array)) innermost = innermost->element;
@@ -231,8 +235,8 @@ void Checker::connect_wires() {
   }
   module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
   module_.scan.body.insert(module_.scan.body.end(), last.begin(), last.end());
-  for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));
   warn_of_unwired_instances();
+  for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));
 }
 
 /// Between scans, links, forces and deploys reach the other variables there by the address.

@@ -151,15 +151,20 @@ void Diagnostics::throw_if_any() {
 }
 
 void Diagnostics::warn(Position position, const std::string& message) {
-  warnings_.try_emplace(position, message);
+  warnings_.try_emplace(position, Warning{.word = [message](auto) { return message; }});
 }
 
-std::vector<std::string> Diagnostics::warnings() const {
-  if (warnings_.size() <= kMaxErrors + 1) return lines_of(warnings_);
-  std::map shown(warnings_.begin(), std::next(warnings_.begin(), kMaxErrors + 1));
-  shown.rbegin()->second =
-      fmt::format("{} more warnings follow from here", warnings_.size() - kMaxErrors);
-  return lines_of(shown);
+void Diagnostics::warn_of_unwired(Position position, std::string name, Warning::Wording word) {
+  const auto [found, is_new] = warnings_.try_emplace(position, Warning{.word = std::move(word)});
+  if (is_new || !found->second.unwired.empty()) found->second.unwired.push_back(std::move(name));
+}
+
+std::vector<Warning> Diagnostics::warnings() const {
+  std::vector<Warning> warnings;
+  warnings.reserve(warnings_.size());
+  for (const auto& [position, warning] : warnings_)
+    warnings.emplace_back(warning).place = line_of(position, "");
+  return warnings;
 }
 
 void Diagnostics::note_new_change(Position position, std::string_view message) {
@@ -180,11 +185,13 @@ std::vector<std::string> Diagnostics::changes() const {
 std::vector<std::string> Diagnostics::lines_of(const std::map<Position, std::string>& notes) const {
   std::vector<std::string> lines;
   lines.reserve(notes.size());
-  for (const auto& [position, message] : notes) {
-    lines.push_back(fmt::format("{}:{}:{}: {}", sources_.at(position.file).name, position.line,
-                                position.column, placed(position, message)));
-  }
+  for (const auto& [position, message] : notes) lines.push_back(line_of(position, message));
   return lines;
+}
+
+std::string Diagnostics::line_of(Position position, std::string_view message) const {
+  return fmt::format("{}:{}:{}: {}", sources_.at(position.file).name, position.line,
+                     position.column, placed(position, message));
 }
 
 std::string_view trimmed(std::string_view text) {

@@ -14,6 +14,8 @@
 #include <unordered_set>
 #include <vector>
 
+#include "st/syntax/warning.hpp"
+
 namespace vplc::st {
 
 struct Source {
@@ -157,8 +159,9 @@ class Diagnostics {
   }
   /// Keeps only one for each position.
   void warn(Position position, const std::string& message);
-  /// The first few, each as "file:line:column: message", and then the number of the rest.
-  [[nodiscard]] std::vector<std::string> warnings() const;
+  /// The same, of a variable with no address. Those of one position share its first wording.
+  void warn_of_unwired(Position position, std::string name, Warning::Wording word);
+  [[nodiscard]] std::vector<Warning> warnings() const;
   /// Notes an input that has no address.
   void note_unwired(std::string name) { unwired_.push_back(std::move(name)); }
   [[nodiscard]] const std::vector<std::string>& unwired() const { return unwired_; }
@@ -186,13 +189,14 @@ class Diagnostics {
   void add(const CompileError& error);
   [[nodiscard]] std::string placed(Position position, std::string_view message) const;
   [[nodiscard]] std::string missing_names() const;
+  [[nodiscard]] std::string line_of(Position position, std::string_view message) const;
   [[nodiscard]] std::vector<std::string> lines_of(
       const std::map<Position, std::string>& notes) const;
 
   const std::vector<Source>& sources_;
   Findings* findings_;
   std::vector<CompileError> errors_;
-  std::map<Position, std::string> warnings_;
+  std::map<Position, Warning> warnings_;
   std::vector<std::string> unwired_;
   std::map<Position, std::string> changes_;
   std::map<Position, std::string> new_changes_;

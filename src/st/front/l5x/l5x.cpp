@@ -186,26 +186,24 @@ class Reader {
 
   /// Such an input keeps the value that the export saved, which may be that a guard is closed.
   void warn_of_unwired(const Tag& tag) {
-    constexpr std::size_t kMostShown = 8;
     if (!needs_.connected.contains(&tag) || tag.name.ends_with(":C")) return;
-    std::vector<std::string> parts;
     const bool is_output = tag.node.empty()
                                ? upper(tag.name.substr(tag.name.rfind(':') + 1)).starts_with('O')
                                : std::string_view(tag.node.name()) == "OutputTag";
     const bool is_input = tag.type->name != "MODULE" && !is_output;
     for (const auto& [path, part] : needs_.connected[&tag]) {
       if (part.uses <= 0 || is_wired(tag, path, *part.type)) continue;
-      parts.push_back(path);
+      diagnostics_.warn_of_unwired(tag.position, path, no_coupler_reaches);
       if (is_input) diagnostics_.note_unwired(path);
     }
-    if (parts.empty()) return;
-    const bool has_more = parts.size() > kMostShown;
-    if (has_more) parts.resize(kMostShown);
-    diagnostics_.warn(
-        tag.position,
-        fmt::format("no coupler reaches '{}'{}; give {} an address in the controller's `tags`",
-                    fmt::join(parts, "', '"), has_more ? " and others" : "",
-                    parts.size() == 1 ? "it" : "each"));
+  }
+
+  static std::string no_coupler_reaches(std::span<const std::string> parts) {
+    constexpr std::size_t kMostShown = 8;
+    return fmt::format("no coupler reaches '{}'{}; give {} an address in the controller's `tags`",
+                       fmt::join(parts.first(std::min(parts.size(), kMostShown)), "', '"),
+                       parts.size() > kMostShown ? " and others" : "",
+                       parts.size() == 1 ? "it" : "each");
   }
 
   void declare_own_variables() {
