@@ -13,6 +13,8 @@ std::string record_folder;
 std::string board_file;
 std::string revisions_folder;
 std::string cpus;
+std::vector<std::string> ports;
+std::string fault_file;
 
 plant::Plant plant_in_effect() {
   const plant::Plant local = deploy::with_archive(
@@ -23,9 +25,10 @@ plant::Plant plant_in_effect() {
 
 int run() {
   const os::Descriptor stop = os::catch_stop_signals();
-  devices::play(
-      plant_in_effect(),
-      {record_folder, board_file, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus)}, stop);
+  devices::play(plant_in_effect(),
+                {record_folder, board_file, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus),
+                 ports, fault_file},
+                stop);
   return kDone;
 }
 
@@ -38,6 +41,9 @@ const Registration kDevices({
         {"--board", &board_file, "Share counts and power switches with a drill through this file"},
         {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
+        {"--port", &ports, "Let PROFINET stations send on this Ethernet port; may be repeated"},
+        {"--faults", &fault_file,
+         "Give PROFINET stations the faults that this file lists, as it changes"},
     },
     run,
 });

@@ -93,7 +93,8 @@ int run_drill() {
   options.recording.check_live = check_live;
   const plant::Plant described = load_for_drill();
   std::optional<drill::Ethernet> ethernet;
-  if (on_ethernet) options.ethernet = &ethernet.emplace(described, xdp);
+  if (on_ethernet || plant::has_simulated_stations(described))
+    options.ethernet = &ethernet.emplace(described, xdp);
   const plant::Plant& plant = ethernet ? ethernet->plant() : described;
   const drill::Outcome outcome = drill::run(plant, options, stop);
   files.write(outcome.report, drill::to_json(plant, outcome));

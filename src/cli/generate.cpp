@@ -26,8 +26,9 @@ std::vector<std::string> split_at_commas(const std::string& text) {
 plant::IoKind read_io_kind() {
   if (io == "enip") return plant::IoKind::enip;
   if (io == "modbus") return plant::IoKind::modbus;
+  if (io == "profinet") return plant::IoKind::profinet;
   if (io == "couplers") return plant::IoKind::couplers;
-  throw InputError(fmt::format("--io must be couplers, enip or modbus, not '{}'", io));
+  throw InputError(fmt::format("--io must be couplers, enip, modbus or profinet, not '{}'", io));
 }
 
 int run() {
@@ -47,7 +48,7 @@ const Registration kGenerate({
         {"--hosts", &options.hosts, "Hosts, in three racks"},
         {"--controllers", &options.controllers, "Controllers at each period"},
         {"--couplers", &options.couplers, "Mean couplers to a controller"},
-        {"--io", &io, "What they are: couplers, or the stock devices of enip or modbus"},
+        {"--io", &io, "What they are: couplers, or the stock devices of enip, modbus or profinet"},
         {"--segment", &options.segment, "Most couplers to an address"},
         {"--standbys", &options.standbys, "Standbys for each controller: 0, 1 or 2"},
         {"--seed", &options.seed, "Seed for sizes, costs and recipes"},

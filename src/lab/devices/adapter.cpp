@@ -2,16 +2,13 @@
 
 #include <arpa/inet.h>
 
-#include <bit>
 #include <cstring>
 
 #include "base/random.hpp"
+#include "lab/devices/packing.hpp"
 
 namespace vplc::devices {
 namespace {
-
-static_assert(std::endian::native == std::endian::little,
-              "CIP's structures are copied as they lie");
 
 using std::chrono::microseconds;
 
@@ -114,24 +111,6 @@ struct [[gnu::packed]] Direction {
   [[nodiscard]] std::size_t size() const { return parameters & 0x1FF; }
   [[nodiscard]] int type() const { return parameters >> 13 & 3; }
 };
-
-/// Takes it off the front of `bytes`.
-template <typename Value>
-std::optional<Value> take(ByteView& bytes) {
-  if (bytes.size() < sizeof(Value)) return std::nullopt;
-  Value value;
-  std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
-  bytes = bytes.subspan(sizeof value);
-  return value;
-}
-
-void append(Bytes& bytes, const auto&... values) {
-  const auto one = [&](const auto& value) {
-    bytes.resize(bytes.size() + sizeof value);
-    std::memcpy(&bytes[bytes.size() - sizeof value], &value, sizeof value);
-  };
-  (one(values), ...);
-}
 
 SocketAddress socket_at(Address address) {
   return {htons(AF_INET), htons(address.port), htonl(address.ip), 0};

@@ -51,7 +51,8 @@ class Connections {
   os::Descriptor poller_;
   os::CalendarOffset calendar_;
   std::list<Listener> listeners_;
-  std::vector<epoll_event> events_;
+  /// Never empty, since the kernel refuses that.
+  std::vector<epoll_event> events_{1};
   std::size_t ready_ = 0;
   /// Those of the present round that have been read, and that have a new connection.
   std::vector<Socket*> readers_;

@@ -1,16 +1,9 @@
 #include "lab/devices/packets.hpp"
 
-#include <linux/sock_diag.h>
-
-#include "base/random.hpp"
-
 namespace vplc::devices {
 namespace {
 
 constexpr std::size_t kReceivedAtOnce = 64;
-/// About half a second of a busy thread's packets, with the kernel's overhead.
-constexpr int kBufferBytes = 32 << 20;
-constexpr int kTicksPerRpi = 8;
 
 }  // namespace
 
@@ -24,11 +17,7 @@ Packets::Packets(bool loopback_only)
   // With the right to, this spares each packet a search among thousands of addresses for its own.
   set_option(socket_, IPPROTO_IP, IP_TRANSPARENT);
   set_option(socket_, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
-  for (const auto& [forced, usual] :
-       {std::pair(SO_RCVBUFFORCE, SO_RCVBUF), std::pair(SO_SNDBUFFORCE, SO_SNDBUF)}) {
-    if (!set_option(socket_, SOL_SOCKET, forced, kBufferBytes))
-      set_option(socket_, SOL_SOCKET, usual, kBufferBytes);
-  }
+  enlarge_buffers(socket_);
   sockaddr_in name = to_socket_name({});
   socklen_t size = sizeof name;
   os::checked(bind(socket_.get(), reinterpret_cast<sockaddr*>(&name), size), "bind");
@@ -38,8 +27,7 @@ Packets::Packets(bool loopback_only)
 
 void Packets::add(Adapter& adapter, Instant now) {
   adapters_[adapter.ip()] = &adapter;
-  turns_.emplace(now + Duration(Random(adapter.ip()).below(adapter.interval().count())), &adapter);
-  tick_ = std::min(tick_, adapter.interval() / kTicksPerRpi);
+  turns_.add(adapter, now);
   slots_.resize(std::max(slots_.size(), adapters_.size()));
 }
 
@@ -70,11 +58,7 @@ void Packets::receive() {
 
 void Packets::produce(Instant heard_until, Instant now) {
   messages_.clear();
-  while (!turns_.empty() && turns_.top().first <= now) {
-    const auto [time, adapter] = turns_.top();
-    turns_.pop();
-    const Duration interval = adapter->interval();
-    turns_.emplace(time + ((now - time) / interval + 1) * interval, adapter);
+  while (Adapter* const adapter = turns_.next(now)) {
     adapter->watch(heard_until);
     const std::optional<Address> consumer = adapter->consumer();
     if (!consumer) continue;
@@ -89,22 +73,7 @@ void Packets::produce(Instant heard_until, Instant now) {
 }
 
 void Packets::send() {
-  // One that the kernel refuses is lost, as on a wire.
-  for (std::size_t sent = 0; sent < messages_.size();)
-    sent += std::max(sendmmsg(socket_.get(), &messages_[sent], messages_.size() - sent, 0), 1);
-}
-
-Instant Packets::due() const {
-  if (turns_.empty()) return kNever;
-  const Instant first = turns_.top().first;
-  return first + tick_ - first.time_since_epoch() % tick_;
-}
-
-std::uint64_t Packets::dropped() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
-  socklen_t size = sizeof figures;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
-  return figures[SK_MEMINFO_DROPS];
+  send_all(socket_, messages_);
 }
 
 }  // namespace vplc::devices

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <functional>
-#include <queue>
 #include <unordered_map>
 
 #include "lab/devices/adapter.hpp"
 #include "lab/devices/stamps.hpp"
+#include "lab/devices/turns.hpp"
 
 namespace vplc::devices {
 
@@ -28,10 +27,10 @@ class Packets {
   /// Sends those.
   void send();
 
-  /// When to call `produce` next. Times are rounded up to an eighth of the shortest RPI.
-  [[nodiscard]] Instant due() const;
+  /// When to call `produce` next.
+  [[nodiscard]] Instant due() const { return turns_.due(); }
   /// Packets for which the socket had no room.
-  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] std::uint64_t dropped() const { return drops_of(socket_); }
 
  private:
   struct Slot {
@@ -42,14 +41,12 @@ class Packets {
 
     [[nodiscard]] mmsghdr message(std::size_t size, std::size_t control_size);
   };
-  using Turn = std::pair<Instant, Adapter*>;
 
   os::Descriptor socket_;
   std::uint16_t port_ = 0;
   os::CalendarOffset calendar_;
   std::unordered_map<std::uint32_t, Adapter*> adapters_;
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;
-  Duration tick_ = std::chrono::milliseconds(2);
+  Turns<Adapter> turns_;
   /// For both ways, since all is sent before more is received.
   std::vector<Slot> slots_;
   std::vector<mmsghdr> messages_;

@@ -61,9 +61,25 @@ std::vector<Share> share_out(const plant::Plant& plant, const os::CpuList& cpus)
   return shares;
 }
 
+void require_ports(const plant::Plant& plant, const profinet::Ports& ports) {
+  for (const plant::Controller& controller : plant.controllers) {
+    if (!plant::has_simulated_devices(controller)) continue;
+    for (const DeviceMap& device : controller.io.devices) {
+      if (!device.profinet || !has_bit(controller.io.in_use(), device.coupler) ||
+          ports.index_of(device.address) != 0)
+        continue;
+      throw InputError(fmt::format(
+          "the station {} sends raw Ethernet frames, so it needs a network of its own. `vplc "
+          "drill` "
+          "makes one, and so does `unshare --net`. Or give `vplc devices` the --port that has {}",
+          device.profinet->name, format_ip(device.address.ip)));
+    }
+  }
+}
+
 class Crew {
  public:
-  Crew(const Options& options, const Board* board) : options_(options), board_(board) {}
+  Crew(const Options& options, const Hall& hall) : options_(options), hall_(hall) {}
   Crew(const Crew&) = delete;
   ~Crew() { is_stopping_ = true; }
 
@@ -88,7 +104,7 @@ class Crew {
       ring.emplace(options_.ring_folder, source_,
                    static_cast<std::size_t>(kLeastRingBytes + share.load * kRingBytesPerCore));
     }
-    Cabinet cabinet(share.controllers, ring ? &*ring : nullptr, board_);
+    Cabinet cabinet(number, share.controllers, ring ? &*ring : nullptr, hall_);
     os::ThreadSetup setup{fmt::format("cabinet-{}", number), {}, kPriority};
     if (!options_.cpus.empty()) setup.cpus = {options_.cpus[number]};
     os::set_up_thread(setup);
@@ -98,7 +114,7 @@ class Crew {
   }
 
   const Options& options_;
-  const Board* board_;
+  const Hall& hall_;
   record::Source source_{record::Role::field, record::source_id("simulated devices"),
                          record::new_life()};
   std::atomic<std::size_t> ready_ = 0;
@@ -140,14 +156,16 @@ void play(const plant::Plant& plant, const Options& options, const os::Descripto
   }
   require_playable(plant);
   os::allow_all_descriptors();
-  std::optional<Board> board;
-  if (!options.board_file.empty()) board.emplace(plant, options.board_file);
-  Crew crew(options, board ? &*board : nullptr);
+  Hall hall{{}, profinet::Ports(options.ports), profinet::Faults(plant)};
+  require_ports(plant, hall.ports);
+  if (!options.board_file.empty()) hall.board.emplace(plant, options.board_file);
+  Crew crew(options, hall);
   for (const Share& share : share_out(plant, options.cpus)) crew.start(share);
   for (bool is_ready = false; !os::asked_to_stop(stop, kLookEvery); crew.check()) {
+    if (!options.fault_file.empty()) hall.faults.read(options.fault_file);
     if (!crew.is_ready() || std::exchange(is_ready, true)) continue;
     os::log("The devices are ready");
-    if (board) board->gauges().are_ready = true;
+    if (hall.board) hall.board->gauges().are_ready = true;
   }
 }
 

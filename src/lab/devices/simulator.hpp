@@ -14,6 +14,10 @@ struct Options {
   std::filesystem::path board_file;
   /// A thread runs on each. Empty: as many threads as the load needs, on any CPU.
   os::CpuList cpus;
+  /// The only interfaces on which PROFINET stations may send.
+  std::vector<std::string> ports;
+  /// For profinet::Faults. It may be empty.
+  std::filesystem::path fault_file;
 };
 
 /// Throws InputError if the plant has a simulated device that cannot be played.

@@ -109,6 +109,14 @@ std::string rules_for(const Cuts& cuts, const plant::Plant& plant, std::size_t n
   std::vector<std::string> dark(cuts.dark.size());
   std::ranges::transform(cuts.dark, dark.begin(),
                          [&](std::uint32_t ip) { return format_ip(networks.in(network, ip)); });
+  // A simulated station's MAC address is 06, a byte, and then its IP address.
+  std::vector<std::uint32_t> numbers;
+  for (const std::uint32_t ip : cuts.dark) numbers.push_back(networks.in(network, ip));
+  if (plant::has_simulated_stations(plant)) {
+    rules +=
+        fmt::format("@ll,0,8 6 @ll,16,32 {{ {0} }} drop\n@ll,48,8 6 @ll,64,32 {{ {0} }} drop\n",
+                    fmt::to_string(fmt::join(numbers, ", ")));
+  }
   return rules + fmt::format("ip daddr {{ {0} }} drop\narp daddr ip {{ {0} }} drop\n",
                              fmt::to_string(fmt::join(dark, ", ")));
 }
@@ -149,8 +157,14 @@ Ethernet::Ethernet(const plant::Plant& described, bool xdp)
   }
 }
 
+std::vector<std::string> Ethernet::cards() const {
+  std::vector<std::string> names{"eth0", "eth1"};
+  names.resize(networks());
+  return names;
+}
+
 std::vector<Ethernet::Cable> Ethernet::cables(std::size_t network) const {
-  const std::string card = fmt::format("eth{}", network);
+  const std::string card = cards().at(network);
   const auto here = [&](std::uint32_t ip) { return plant_.networks.in(network, ip); };
   const std::set<Address> one_port(plant_.one_port.begin(), plant_.one_port.end());
   std::vector<Cable> all;
@@ -190,17 +204,20 @@ void Ethernet::build_switch(std::size_t network, const std::vector<Cable>& cable
       name, mac_of(own_ip), format_ip(own_ip), subnet_bits());
   std::string ports;
   std::string speeds;
+  const bool has_stations = plant::has_simulated_stations(plant_);
   std::string owners = fmt::format("{} : {}", format_ip(own_ip), mac_of(own_ip));
   for (const Cable& cable : cables) {
     links += fmt::format(
         "link add {0} mtu {1} master {4} up type veth peer name {5} mtu {1} address {2} netns "
         "{3}\n",
         cable.port, kMtu, mac_of(cable.ip), cable.place->path(), name, cable.card);
-    // Frames for a dead host would otherwise be copied to every port, on the sender's CPU.
+    // Frames for a dead host would otherwise be copied to every port, on the sender's CPU. Only
+    // PROFINET has MAC addresses that are no port's, and a silent station's may be forgotten.
     ports += fmt::format(
-        "link set dev {0} learning off flood off\n"
+        "link set dev {0} learning {2} flood {3}\n"
         "fdb add {1} dev {0} master static\n",
-        cable.port, mac_of(cable.ip));
+        cable.port, mac_of(cable.ip), has_stations ? "on" : "off",
+        has_stations && cable.place == &devices() ? "on" : "off");
     if (cable.bits_per_second > 0) speeds += limit_speed(cable.port, cable.bits_per_second);
     const auto own = [&](std::uint32_t ip) {
       owners += fmt::format(", {} : {}", format_ip(ip), mac_of(cable.ip));

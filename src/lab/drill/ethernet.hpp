@@ -55,6 +55,9 @@ class Ethernet {
   /// For the simulated stock devices, which the plant must have.
   [[nodiscard]] const NetNamespace& devices() const { return fields_.at(plant_.fields.size()); }
 
+  /// What each machine calls its ports, by network.
+  [[nodiscard]] std::vector<std::string> cards() const;
+
   /// Replaces all cuts. They are in force when it returns, after some milliseconds.
   void cut(const Cuts& cuts);
 

@@ -45,11 +45,17 @@ void move_devices(const plant::Plant& plant, const plant::Controller& controller
   std::map<std::uint32_t, std::uint32_t> originators;
   for (const DeviceMap& device : controller.io.devices) {
     toml::table& described = *list_at(table, "device").at(device.coupler).as_table();
-    toml::table& protocol = *described[device.enip ? "enip" : "modbus"].as_table();
-    protocol.insert_or_assign("address", format_address(next_for(device.address)));
-    if (const auto name = protocol["eds"].value<std::string>()) {
-      const auto file = std::filesystem::absolute(plant.file).parent_path() / *name;
-      if (exists(file)) protocol.insert_or_assign("eds", file.string());
+    toml::table& protocol = *described[device.enip       ? "enip"
+                                       : device.profinet ? "profinet"
+                                                         : "modbus"]
+                                 .as_table();
+    const Address address = next_for(device.address);
+    protocol.insert_or_assign("address",
+                              device.profinet ? format_ip(address.ip) : format_address(address));
+    for (const char* key : {"eds", "gsdml"}) {
+      const auto name = protocol[key].value<std::string>();
+      const auto file = std::filesystem::absolute(plant.file).parent_path() / name.value_or("");
+      if (name && exists(file)) protocol.insert_or_assign(key, file.string());
     }
     if (!device.enip || device.enip->originator == 0) continue;
     std::uint32_t& ip = originators[device.enip->originator];

@@ -47,7 +47,7 @@ void require_loopback(const plant::Plant& plant) {
       require_loopback(plant, segment.address, controller.name);
     }
     for (const DeviceMap& device : controller.io.devices) {
-      require_loopback(plant, device.address, "a Modbus device of " + controller.name);
+      require_loopback(plant, device.address, "a stock device of " + controller.name);
     }
   }
 }
@@ -208,6 +208,10 @@ bool Supervisor::start_devices() {
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
   if (const os::CpuList& cpus = launch_.cpus.devices; !cpus.empty())
     words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
+  if (launch_.ethernet != nullptr) {
+    for (const std::string& card : launch_.ethernet->cards())
+      words.insert(words.end(), {"--port", card});
+  }
   Child& child = devices_.emplace_back(new_child("simulated", "devices"));
   {
     std::optional<NetNamespace::Visit> visit;

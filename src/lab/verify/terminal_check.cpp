@@ -125,7 +125,7 @@ void TerminalCheck::judge_age(const Event& event, const PastScan& scan) {
   const Duration period = case_.period_in({sampled, event.time});
   const DeviceMap& device = *case_.io().device_of(event.device);
   // A Modbus device is also read after each scan.
-  const Duration poll = device.enip ? device.poll : std::min(device.poll, period);
+  const Duration poll = device.is_cyclic() ? device.poll : std::min(device.poll, period);
   deadlines_.aged({sampled, event.time}, kAgePeriods * period + 2 * poll, 1);
 }
 

@@ -15,4 +15,13 @@ inline bool has_simulated_devices(const Plant& plant) {
                              [](const Controller& each) { return has_simulated_devices(each); });
 }
 
+/// Those of PROFINET, which send raw frames.
+inline bool has_simulated_stations(const Plant& plant) {
+  return std::ranges::any_of(plant.controllers, [](const Controller& each) {
+    return has_simulated_devices(each) &&
+           std::ranges::any_of(each.io.devices,
+                               [](const DeviceMap& device) { return device.profinet.has_value(); });
+  });
+}
+
 }  // namespace vplc::plant

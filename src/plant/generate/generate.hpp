@@ -9,7 +9,7 @@
 
 namespace vplc::plant {
 
-enum class IoKind : std::uint8_t { couplers, enip, modbus };
+enum class IoKind : std::uint8_t { couplers, enip, modbus, profinet };
 
 struct GenerateOptions {
   std::uint32_t hosts = 30;

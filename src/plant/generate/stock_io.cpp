@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 namespace vplc::plant {
 namespace {
 
@@ -12,6 +14,11 @@ constexpr std::uint32_t kBlockRegisters = 123;
 
 Duration rpi_at(Duration period) {
   return std::clamp<Duration>(period, 2ms, 10s);
+}
+
+Duration cycle_at(Duration period) {
+  const auto whole = static_cast<std::uint64_t>(period / 1ms);
+  return std::chrono::milliseconds(std::bit_floor(std::clamp<std::uint64_t>(whole, 1, 64)));
 }
 
 std::string blocks_of(std::string_view table, std::uint32_t bytes) {
@@ -27,6 +34,7 @@ std::string blocks_of(std::string_view table, std::uint32_t bytes) {
 
 // The least that a description may give.
 Duration StockIo::watchdog_at(Duration period) const {
+  if (kind_ == IoKind::profinet) return std::max(6 * period, 4 * (period + cycle_at(period)));
   return std::max(6 * period, kind_ == IoKind::enip ? 4 * (period + rpi_at(period)) : Duration());
 }
 
@@ -37,6 +45,26 @@ std::string StockIo::next_ip() {
     if (++last_ip_ == kEnd) last_ip_ = kFirst;
   } while (last_ip_ % 256 == 0 || last_ip_ % 256 == 255);
   return format_ip(last_ip_);
+}
+
+// An access point with its interface and a port, a module of inputs, and one of outputs.
+std::string StockIo::station_of(CouplerSize size, Duration period) {
+  return fmt::format(R"([controller.device.profinet]
+station = "station-{0}"
+address = "{1}"
+cycle = "{2}"
+vendor_id = 0xFFFE
+device_id = 1
+submodules = [
+  {{ slot = 0, module_id = 1, submodule_id = 1 }},
+  {{ slot = 0, subslot = 0x8000, module_id = 1, submodule_id = 2 }},
+  {{ slot = 0, subslot = 0x8001, module_id = 1, submodule_id = 3 }},
+  {{ slot = 1, module_id = 0x1{3:03X}, submodule_id = 1, inputs = {3} }},
+  {{ slot = 2, module_id = 0x2{4:03X}, submodule_id = 1, outputs = {4}, records = [{{ index = 128, data = [1, 0] }}] }},
+]
+)",
+                     ++stations_, next_ip(), format_duration(cycle_at(period)), size.inputs,
+                     size.outputs);
 }
 
 std::string StockIo::keys_of(const DrawnController& controller) const {
@@ -52,7 +80,9 @@ std::string StockIo::tables_of(const DrawnController& controller) {
       text += text.empty() ? fmt::format("[[controller.device]]\nname = \"head\"\n{}\n",
                                          fmt::join(kKeysOfHead, "\n"))
                            : "[[controller.device]]\n";
-      if (kind_ == IoKind::enip) {
+      if (kind_ == IoKind::profinet) {
+        text += station_of(size, period);
+      } else if (kind_ == IoKind::enip) {
         text += fmt::format(
             "inputs = {}\noutputs = {}\n"
             R"(enip = {{ address = "{}:44818", originator = "{}", rpi = "{}", )"

@@ -5,7 +5,7 @@
 namespace vplc::plant {
 
 /// Describes a stock device in the place of each coupler of the reference load. Each has a loopback
-/// address of its own, and is exchanged with once a period.
+/// address of its own, and is exchanged with at least once a period.
 class StockIo {
  public:
   /// Of a controller with a standby.
@@ -20,9 +20,11 @@ class StockIo {
  private:
   [[nodiscard]] Duration watchdog_at(Duration period) const;
   std::string next_ip();
+  std::string station_of(CouplerSize size, Duration period);
 
   IoKind kind_;
   std::uint32_t last_ip_;
+  std::uint32_t stations_ = 0;
 };
 
 }  // namespace vplc::plant
