@@ -20,6 +20,8 @@ class Listener {
   virtual void on_failure(bool was_connected) = 0;
   /// For the log, and often the same again. It ends a sentence that begins "The device is".
   virtual void on_state(const std::string& state) = 0;
+  /// For the log. It ends a sentence that begins "The device reports".
+  virtual void on_event(const std::string& /*event*/) {}
 };
 
 /// Its end sends nothing that would change the device's outputs, since another host may have them.

@@ -37,7 +37,7 @@ class Drivers {
   std::unique_ptr<Shared> shared_;
 };
 
-/// Where the device behind that coupler takes TCP connections.
+/// Where the device behind that coupler is.
 const NamedAddress& address_of(const IoMap& io, std::size_t coupler);
 /// That, and any other that it has.
 std::vector<NamedAddress> addresses_of(const IoMap& io, std::size_t coupler);

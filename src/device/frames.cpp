@@ -1,5 +1,8 @@
 #include "device/frames.hpp"
 
+#include <net/ethernet.h>
+#include <netpacket/packet.h>
+
 #include <array>
 #include <cstring>
 
@@ -10,11 +13,31 @@
 namespace vplc::device {
 namespace {
 
-constexpr std::size_t kRoomForFrame = 600;
 /// What waits for one device's ARP must not keep out the frames for 63 others.
 constexpr int kSendBuffer = 8 << 20;
 constexpr int kReceiveBuffer = 1 << 20;
 
+struct Udp {
+  using Name = sockaddr_in;
+  static constexpr std::size_t kRoom = 600;
+
+  static std::uint64_t peer_of(const Name& name) {
+    return peer_at({ntohl(name.sin_addr.s_addr), ntohs(name.sin_port)});
+  }
+};
+
+struct Ethernet {
+  using Name = sockaddr_ll;
+  static constexpr std::size_t kRoom = ETHER_MAX_LEN;
+
+  static std::uint64_t peer_of(const Name& name) {
+    std::uint64_t mac = 0;
+    for (const std::uint8_t byte : std::span(name.sll_addr).first(ETH_ALEN)) mac = mac << 8U | byte;
+    return mac;
+  }
+};
+
+template <typename Medium>
 class Inbox {
  public:
   Inbox() {
@@ -32,8 +55,7 @@ class Inbox {
       if (const cmsghdr* const note = CMSG_FIRSTHDR(&headers_[each].msg_hdr))
         std::memcpy(&came, CMSG_DATA(note), sizeof came);
       frames_[each] = {
-          peer_at({ntohl(slot.name.sin_addr.s_addr), ntohs(slot.name.sin_port)}),
-          ByteView(slot.bytes).first(headers_[each].msg_len),
+          Medium::peer_of(slot.name), ByteView(slot.bytes).first(headers_[each].msg_len),
           std::chrono::seconds(now.tv_sec - came.tv_sec) + Duration(now.tv_nsec - came.tv_nsec)};
       prepare(each);
     }
@@ -42,10 +64,10 @@ class Inbox {
 
  private:
   struct Slot {
-    sockaddr_in name;
+    typename Medium::Name name;
     iovec room;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> note;
-    std::array<std::uint8_t, kRoomForFrame> bytes;
+    std::array<std::uint8_t, Medium::kRoom> bytes;
   };
 
   void prepare(std::size_t each) {
@@ -60,9 +82,10 @@ class Inbox {
   std::array<Frame, Frames::kBatch> frames_;
 };
 
-class UdpFrames final : public Frames {
+template <typename Medium>
+class SocketFrames final : public Frames {
  public:
-  explicit UdpFrames(os::Descriptor socket) : socket_(std::move(socket)) {
+  explicit SocketFrames(os::Descriptor socket) : socket_(std::move(socket)) {
     set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     set_option(socket_, SOL_SOCKET, SO_SNDBUFFORCE, kSendBuffer);
     set_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBuffer);
@@ -72,7 +95,7 @@ class UdpFrames final : public Frames {
   void note_filter() override { is_filtered_ = true; }
 
   std::span<const Frame> receive() override {
-    thread_local const auto inbox = std::make_unique<Inbox>();
+    thread_local const auto inbox = std::make_unique<Inbox<Medium>>();
     return inbox->fill(socket_.get());
   }
 
@@ -80,14 +103,15 @@ class UdpFrames final : public Frames {
     // A lease that never ends is stamped as none, so the stamp cannot come round.
     if (is_filtered_ && deadline != expiry_) net::set_expiry(socket_, deadline);
     expiry_ = deadline;
+    constexpr bool kHasNames = std::is_same_v<Medium, Udp>;
     std::array<sockaddr_in, kBatch> names;
     std::array<ByteView, kBatch> contents;
     for (std::size_t each = 0; each < batch.size(); ++each) {
-      names[each] = name_of(address_of(batch[each].peer));
+      if constexpr (kHasNames) names[each] = name_of(address_of(batch[each].peer));
       contents[each] = batch[each].bytes;
     }
-    const std::uint64_t sent =
-        Perishable(std::span(contents).first(batch.size()), deadline).send(socket_, names.data());
+    const std::uint64_t sent = Perishable(std::span(contents).first(batch.size()), deadline)
+                                   .send(socket_, kHasNames ? names.data() : nullptr);
     Perishable::rest();
     return sent;
   }
@@ -101,7 +125,11 @@ class UdpFrames final : public Frames {
 }  // namespace
 
 std::unique_ptr<Frames> frames_over(os::Descriptor socket) {
-  return std::make_unique<UdpFrames>(std::move(socket));
+  return std::make_unique<SocketFrames<Udp>>(std::move(socket));
+}
+
+std::unique_ptr<Frames> frames_over_ethernet(os::Descriptor socket) {
+  return std::make_unique<SocketFrames<Ethernet>>(std::move(socket));
 }
 
 }  // namespace vplc::device

@@ -47,5 +47,7 @@ class Frames {
 
 /// Over a UDP socket that is bound.
 std::unique_ptr<Frames> frames_over(os::Descriptor socket);
+/// Over a raw packet socket that is bound. The frames have their Ethernet headers.
+std::unique_ptr<Frames> frames_over_ethernet(os::Descriptor socket);
 
 }  // namespace vplc::device

@@ -53,9 +53,12 @@ ssize_t Perishable::send(const os::Descriptor& socket) const {
 
 std::uint64_t Perishable::send(const os::Descriptor& socket, const sockaddr_in* peers) const {
   std::array<mmsghdr, kMostDatagrams> messages;
-  for (std::size_t each = 0; each < count_; ++each)
-    messages[each] = {
-        {const_cast<sockaddr_in*>(&peers[each]), sizeof *peers, &state_.contents[each], 1}};
+  for (std::size_t each = 0; each < count_; ++each) {
+    messages[each] = {{.msg_iov = &state_.contents[each], .msg_iovlen = 1}};
+    if (peers == nullptr) continue;
+    messages[each].msg_hdr.msg_name = const_cast<sockaddr_in*>(&peers[each]);
+    messages[each].msg_hdr.msg_namelen = sizeof *peers;
+  }
   // It stops at one that fails, which is left out.
   for (std::size_t next = 0; next < count_; ++next)
     next += std::max(sendmmsg(socket.get(), &messages[next], count_ - next, 0), 0);

@@ -25,7 +25,8 @@ class Perishable {
 
   /// Gives the system call's result, which is 0 after the deadline.
   [[nodiscard]] ssize_t send(const os::Descriptor& socket) const;
-  /// With a peer for each datagram. Gives a bit for each that was sent with its bytes.
+  /// With a peer for each datagram, or null for whole frames. Gives a bit for each that was sent
+  /// with its bytes.
   [[nodiscard]] std::uint64_t send(const os::Descriptor& socket, const sockaddr_in* peers) const;
 
   /// Spares the thread the signal, which would wake it, if it has no more to send for now.

@@ -34,9 +34,25 @@ inline int connect_to(const os::Descriptor& socket, Address peer) {
   return connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name);
 }
 
+/// Throws std::system_error, as the next does.
+inline os::Descriptor udp_socket() {
+  return os::Descriptor(
+      os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+}
+
+inline std::uint32_t own_ip_towards(std::uint32_t ip) {
+  const os::Descriptor socket = udp_socket();
+  os::checked(connect_to(socket, {ip, 0}), "route");
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  return ntohl(own.sin_addr.s_addr);
+}
+
 struct Arrival {
   std::uint32_t sender = 0;
   ByteView bytes;
+  std::uint16_t port = 0;
 };
 
 /// The next datagram, or as much of it as has room.
@@ -46,7 +62,7 @@ inline std::optional<Arrival> receive_from(const os::Descriptor& socket, ByteSpa
   const ssize_t size = recvfrom(socket.get(), room.data(), room.size(), 0,
                                 reinterpret_cast<sockaddr*>(&name), &length);
   if (size < 0) return std::nullopt;
-  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size)};
+  return Arrival{ntohl(name.sin_addr.s_addr), room.first(size), ntohs(name.sin_port)};
 }
 
 }  // namespace vplc::device

@@ -44,6 +44,14 @@ std::uint64_t Table::read(Instant now) {
   return dropped;
 }
 
+void Table::discard(Instant now) {
+  for (int count = 0; count < kMostBatchesAtOnce; ++count) {
+    if (frames_->receive().size() == Frames::kBatch) continue;
+    emptied_at_ = now;
+    return;
+  }
+}
+
 void Outbox::withdraw(const Row& row) {
   for (Post& post : posts_) {
     if (post.row == &row) post = {};

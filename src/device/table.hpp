@@ -36,6 +36,8 @@ class Table {
   [[nodiscard]] Frames& frames() const { return *frames_; }
   /// Hands out what has come, unless it has since `now`. Returns how many frames nothing took.
   std::uint64_t read(Instant now);
+  /// Throws away what has come.
+  void discard(Instant now);
 
  private:
   struct Entry {

@@ -193,7 +193,7 @@ std::optional<std::string> warn_of_resends(const plant::Plant& plant, const char
     const Duration needed = 200ms + 2 * controller.period;
     for (const DeviceMap& device : controller.io.devices) {
       const CouplerMap& coupler = controller.io.couplers[device.coupler];
-      if (device.enip || coupler.watchdog >= needed) continue;
+      if (device.is_cyclic() || coupler.watchdog >= needed) continue;
       return fmt::format(
           "Linux before 6.15 takes 200 ms to resend a lost packet, which can trip Modbus devices "
           "such "

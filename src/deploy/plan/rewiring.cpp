@@ -91,6 +91,16 @@ std::string obstacle_to(const plant::Controller& running, const IoMap& io) {
             io.couplers[come].name, format_duration(old->enip->rpi),
             format_duration(old->enip->timeout() / 2), format_duration(old->enip->timeout()));
       }
+      if (old != nullptr && next != nullptr && old->profinet && next->profinet &&
+          (old->profinet->cycle != next->profinet->cycle ||
+           old->profinet->timeout() != next->profinet->timeout())) {
+        return fmt::format(
+            "the station {} would need a new connection, which drops its outputs. To keep the one "
+            "that it has, give it a `cycle` of {}, and a `watchdog` that with two periods comes to "
+            "{}",
+            io.couplers[come].name, format_duration(old->profinet->cycle),
+            format_duration(old->profinet->timeout()));
+      }
       return fmt::format(
           "coupler {} gets other settings or addresses. To keep it as it is, give it `name`, "
           "`inputs_at`, `outputs_at` and any `status_at`. To change it, remove it in one deploy "

@@ -18,6 +18,7 @@ class Ping {
 
   explicit Ping(std::uint32_t ip);
 
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
   void send(Instant now) const;
   std::optional<Trip> receive(Instant now);
 

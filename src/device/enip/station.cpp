@@ -8,28 +8,16 @@
 namespace vplc::enip {
 namespace {
 
-os::Descriptor udp_socket() {
-  return os::Descriptor(
-      os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-}
+using device::own_ip_towards;
 
 os::Descriptor io_socket(std::uint32_t ip, std::uint16_t port = kIoPort) {
-  os::Descriptor socket = udp_socket();
+  os::Descriptor socket = device::udp_socket();
   device::set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   device::set_option(socket, IPPROTO_IP, IP_TOS, kScheduledTraffic);
   // Packets that may not be split need no id, which takes a hash.
   device::set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_PROBE});
   device::bind_to(socket, {ip, port});
   return socket;
-}
-
-std::uint32_t own_ip_towards(std::uint32_t adapter) {
-  const os::Descriptor socket = udp_socket();
-  os::checked(device::connect_to(socket, {adapter, kIoPort}), "route");
-  sockaddr_in own{};
-  socklen_t size = sizeof own;
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size);
-  return ntohl(own.sin_addr.s_addr);
 }
 
 }  // namespace

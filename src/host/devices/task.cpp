@@ -114,8 +114,9 @@ Ways& DeviceTask::ways_to(std::size_t device) {
   }
   const Duration patience =
       std::min(orders.value().period / 4, replica::PortOrders::kMostLeastTest);
+  const bool pings = orders.value().io->device_of(device)->profinet.has_value();
   if (!servers_.contains(name))
-    servers_.emplace(name, Server{{addresses, loopback_, patience}, {addresses, loopback_}});
+    servers_.emplace(name, Server{{addresses, loopback_, patience, pings}, {addresses, loopback_}});
   Server& server = servers_.at(name);
   server.devices |= only(device);
   ways_[device] = &server.ways;
@@ -152,6 +153,10 @@ void DeviceTask::tell(const IoMap& io, std::size_t device, const std::string& st
                                        format_address(device::address_of(io, device)), state);
   os::log(text);
   is_trouble(state) ? troubles_.set(device, text) : troubles_.clear(device);
+}
+
+void DeviceTask::tell_event(const IoMap& io, std::size_t device, const std::string& event) {
+  os::log(fmt::format("{}/{} reports {}", controller_, io.couplers[device].name, event));
 }
 
 bool DeviceTask::prepare(std::size_t device, Instant now) {

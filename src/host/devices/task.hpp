@@ -44,6 +44,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
                                               const device::Memory& inherited) override;
   void publish(std::size_t device, const replica::DeviceReport& report) override;
   void tell(const IoMap& io, std::size_t device, const std::string& state) override;
+  void tell_event(const IoMap& io, std::size_t device, const std::string& event) override;
   bool has_slept() override { return sleep_.has_happened(); }
 
   /// An answer that waits for this thread is no silence. Tests would only put it further behind.

@@ -10,8 +10,9 @@ constexpr Duration kFailedAfter = std::chrono::seconds(3);
 
 }  // namespace
 
-Ways::Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience)
-    : loopback_(loopback), most_patience_(most_patience) {
+Ways::Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience,
+           bool pings)
+    : loopback_(loopback), pings_(pings), most_patience_(most_patience) {
   for (const NamedAddress& address : addresses) ways_.push_back({plant::AwaitedAddress(address)});
 }
 
@@ -41,8 +42,12 @@ void Ways::begin_test(device::Filters& filters, Instant now, bool spare) {
     }
     way.doubt(now);
     try {
-      if (const std::optional<Address> address = address_of(way, now))
+      const std::optional<Address> address = address_of(way, now);
+      if (address && pings_) {
+        way.ping.emplace(address->ip).send(now);
+      } else if (address) {
         way.test.emplace(filters, *address);
+      }
     } catch (const std::system_error&) {
       way.test.reset();
     }
@@ -53,34 +58,44 @@ void Ways::end_test() {
   decided_at_ = kNever;
   for (Way& way : ways_) {
     way.test.reset();
+    way.ping.reset();
     way.is_reached = false;
   }
 }
 
 bool Ways::is_testing() const {
   return (!is_decided() && decided_at_ != kNever) ||
-         std::ranges::any_of(ways_, [](const Way& way) { return way.test.has_value(); });
+         std::ranges::any_of(ways_, [](const Way& way) { return way.test || way.ping; });
 }
 
 void Ways::await(device::Waits& waits) const {
   if (!is_decided()) waits.until(decided_at_);
   for (const Way& way : ways_) {
     if (way.test) waits.add(way.test->descriptor(), POLLOUT);
+    if (way.ping) waits.add(way.ping->descriptor(), POLLIN);
   }
+}
+
+bool Ways::take_result(Way& way, device::Waits& waits, Instant now) {
+  if (way.ping && waits.take(way.ping->descriptor()) && way.ping->receive(now)) {
+    way.ping.reset();
+    return way.is_reached = true;
+  }
+  if (!way.test || !waits.take(way.test->descriptor())) return false;
+  try {
+    if (!way.test->is_made()) return false;
+    obstacle_ = way.test->obstacle();
+    way.is_reached = obstacle_.empty();
+  } catch (const std::system_error&) {
+    way.is_reached = false;
+  }
+  way.test.reset();
+  return true;
 }
 
 bool Ways::follow_test(device::Waits& waits, Instant now) {
   for (Way& way : ways_) {
-    if (!way.test || !waits.take(way.test->descriptor())) continue;
-    try {
-      if (!way.test->is_made()) continue;
-      obstacle_ = way.test->obstacle();
-      way.is_reached = obstacle_.empty();
-    } catch (const std::system_error&) {
-      way.is_reached = false;
-    }
-    way.test.reset();
-    if (!way.is_reached) continue;
+    if (!take_result(way, waits, now) || !way.is_reached) continue;
     const Instant long_ago = now - device::kShortestReboot;
     if (std::exchange(way.unreached_since, kNever) <= long_ago) way.dark_from = long_ago;
     const Duration took = now - tested_at_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "device/connection.hpp"
+#include "device/enip/ping.hpp"
 #include "device/waits.hpp"
 #include "plant/description/awaited_address.hpp"
 
@@ -9,8 +10,9 @@ namespace vplc::host {
 /// A device's one or two addresses, which of them is in use, and the test of each.
 class Ways {
  public:
-  /// A host at a `loopback` address uses no other.
-  Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience);
+  /// A host at a `loopback` address uses no other. A test `pings` a device that takes no TCP.
+  Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience,
+       bool pings = false);
 
   /// Nothing if there is an `obstacle`.
   std::optional<Address> in_use(Instant now) { return address_of(ways_[in_use_], now); }
@@ -57,6 +59,7 @@ class Ways {
     plant::AwaitedAddress address;
     std::uint32_t last_ip = address.get().ip;
     std::optional<device::Connection> test;
+    std::optional<enip::Ping> ping;
     bool is_reached = false;
     Instant unreached_since = kNever;
     Instant dark_from = Instant::min();
@@ -68,12 +71,15 @@ class Ways {
   };
 
   std::optional<Address> address_of(Way& way, Instant now);
+  /// Whether its test has just ended.
+  bool take_result(Way& way, device::Waits& waits, Instant now);
 
   std::vector<Way> ways_;
   std::size_t in_use_ = 0;
   Instant tested_at_;
   Instant decided_at_ = kNever;
   bool loopback_;
+  bool pings_;
   Duration most_patience_;
   std::string obstacle_;
 };

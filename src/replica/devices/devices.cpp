@@ -44,8 +44,7 @@ void Devices::reserve() {
   const IoMap& io = context_.spec.io;
   if (orders_.io && orders_.io->couplers == io.couplers) return;
   orders_.io = std::make_shared<IoMap>(io);
-  orders_.has_only_adapters =
-      std::ranges::all_of(io.devices, [](const DeviceMap& each) { return each.enip.has_value(); });
+  orders_.has_only_adapters = std::ranges::all_of(io.devices, &DeviceMap::is_cyclic);
   for (const CouplerMap& map : std::span(io.couplers).subspan(seen_.size())) {
     seen_.push_back({&kNoReport});
     orders_.devices.push_back({{.outputs = Bytes(map.outputs.size),
@@ -410,7 +409,7 @@ void Devices::watch_for_reboots(const Ledger& ledger) {
   const IoMap& io = context_.spec.io;
   const CouplerSet before = std::exchange(orders_.watched, 0);
   for (const DeviceMap& device : io.devices) {
-    if (!device.enip && io.couplers[device.coupler].stay_safe &&
+    if (!device.is_cyclic() && io.couplers[device.coupler].stay_safe &&
         ledger.devices[device.coupler].is_driven != 0)
       orders_.watched |= only(device.coupler);
   }
@@ -541,7 +540,7 @@ bool Devices::may_hand_over(Instant now) {
   bool rests = true;
   for (const std::size_t number : Bits(valid_ & orders_.served)) {
     const DeviceMap& device = *context_.spec.io.device_of(number);
-    if (device.enip || context_.spec.io.couplers[number].outputs.size == 0) continue;
+    if (device.is_cyclic() || context_.spec.io.couplers[number].outputs.size == 0) continue;
     fetch(number);
     rests = rests && seen_[number].report->rests_in == scan_.cycle;
   }

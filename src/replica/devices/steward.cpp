@@ -169,7 +169,7 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
   if (reading.written != device::Writing::nothing) report.fed_at = reading.began;
   const PortOrders& orders = steward.orders_;
   if (orders.is_last && reading.number == orders.cycle && steward.passed_on_ == orders.cycle &&
-      !orders.io->device_of(number)->enip) {
+      !orders.io->device_of(number)->is_cyclic()) {
     write_nothing(true);
     report.rests_in = orders.cycle;
   }
@@ -188,6 +188,10 @@ void Steward::Charge::on_failure(bool was_connected) {
 
 void Steward::Charge::on_state(const std::string& state) {
   steward.outside_.tell(*steward.orders_.io, number, state);
+}
+
+void Steward::Charge::on_event(const std::string& event) {
+  steward.outside_.tell_event(*steward.orders_.io, number, event);
 }
 
 void Steward::Charge::write_nothing(bool sets_up) const {

@@ -22,6 +22,9 @@ class Steward {
     virtual void publish(std::size_t device, const DeviceReport& report) = 0;
     /// As device::Listener::on_state.
     virtual void tell(const IoMap& io, std::size_t device, const std::string& state) = 0;
+    /// As device::Listener::on_event.
+    virtual void tell_event(const IoMap& /*io*/, std::size_t /*device*/,
+                            const std::string& /*event*/) {}
     /// Whether the machine has been suspended since the last call, which its clock leaves out.
     virtual bool has_slept() { return false; }
   };
@@ -49,6 +52,7 @@ class Steward {
     void on_reading(const device::Reading& reading) override;
     void on_failure(bool was_connected) override;
     void on_state(const std::string& state) override;
+    void on_event(const std::string& event) override;
     void write_nothing(bool sets_up = false) const;
     void publish();
 
