@@ -341,6 +341,13 @@ std::span<const TaskQueue> task_queues(const Program& program) {
   return compiled != nullptr ? compiled->plan().task_queues : std::span<const TaskQueue>();
 }
 
+std::optional<std::uint32_t> late_mark_of(const Program& program) {
+  constexpr std::uint32_t kInFirstRecord = kLineBytes - 10;  // As IS_LATE of runtime/slices.h.
+  const CompiledProgram* const compiled = compiled_in(&program);
+  if (compiled == nullptr || compiled->task_records().empty()) return std::nullopt;
+  return compiled->task_records().front().second + kInFirstRecord;
+}
+
 std::uint32_t overrun_task(const Program& program, ByteView image) {
   const auto& records = compiled_in(&program)->task_records();
   const auto overran = [&](const auto& each) { return record_at(image, each.second).overran != 0; };

@@ -33,6 +33,10 @@ struct TaskRecord {
   std::uint8_t overran = 0;
 };
 
+/// The byte that a host sets to 1 for a scan that is late. Long runs then get the least work that
+/// they can pause after. Nothing if no task runs in slices.
+std::optional<std::uint32_t> late_mark_of(const Program& program);
+
 /// Of the first task that overran in the last scan. No other task of a program has that number.
 std::uint32_t overrun_task(const Program& program, ByteView image);
 /// Empty if the program has no task of that number.

@@ -17,11 +17,15 @@ constexpr std::string_view kSource = R"(
 VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; END_VAR
 PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
+VAR InRun : BOOL; END_VAR
 VAR_TEMP i, Sum, By_ : DINT; END_VAR
+    IF InRun THEN Wrong := Wrong + 1; END_IF;
+    InRun := TRUE;
     Begun := Begun + 1;
     By_ := Divisor;
     FOR i := 1 TO 4000 DO Sum := Sum + i; END_FOR;
-    IF Sum / By_ <> 8002000 THEN Wrong := Wrong + 1; END_IF;
+    IF Sum / By_ <> 8002000 OR NOT InRun THEN Wrong := Wrong + 1; END_IF;
+    InRun := FALSE;
     Ended := Ended + 1;
 END_PROGRAM
 CONFIGURATION C
@@ -30,9 +34,27 @@ CONFIGURATION C
 END_CONFIGURATION
 )";
 
-Edition compile(std::string_view more_variables) {
+/// Its rounds take 20 ms in all, or about 1 ms in a whole slice.
+constexpr std::string_view kTimedSource = R"(
+VAR_GLOBAL SimulatedWork : LTIME; Begun, Ended, Wrong : DINT; END_VAR
+PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
+PROGRAM Slow
+VAR_TEMP i, Sum : DINT; END_VAR
+    IF Begun <> Ended THEN Wrong := Wrong + 1; END_IF;
+    Begun := Begun + 1;
+    FOR i := 1 TO 400 DO Sum := Sum + i; SimulatedWork := SimulatedWork + LTIME#50us; END_FOR;
+    IF Sum <> 80200 THEN Wrong := Wrong + 1; END_IF;
+    Ended := Ended + 1;
+END_PROGRAM
+CONFIGURATION C
+    TASK Seldom(INTERVAL := T#100ms, SLICE := 200);
+    PROGRAM A : Quick; PROGRAM B WITH Seldom : Slow;
+END_CONFIGURATION
+)";
+
+Edition compile(std::string_view source) {
   const st::TemporaryFolder folder;
-  write_file(folder.path() / "tasks.st", fmt::format(kSource, more_variables));
+  write_file(folder.path() / "tasks.st", source);
   const auto program =
       st::compile({folder.path() / "tasks.st"}, {.period = 2ms, .cache_folder = folder.path()});
   const ByteView image = program->initial_image();
@@ -40,7 +62,7 @@ Edition compile(std::string_view more_variables) {
 }
 
 const std::array<Edition, 2>& editions() {
-  static const std::array both{compile(""), compile("Added : ARRAY[1..99] OF DINT;")};
+  static const std::array both{compile(fmt::format(kSource, "")), compile(fmt::format(kSource, "Added : ARRAY[1..99] OF DINT;"))};
   return both;
 }
 
@@ -54,7 +76,7 @@ Setup sliced_plant(std::uint64_t seed) {
   return setup;
 }
 
-/// The runs that have begun and not ended, the runs that have ended, and the wrong sums.
+/// The runs that have begun and not ended, the runs that have ended, and those that had a wrong sum or followed one that never ended.
 std::array<std::int32_t, 3> counts(Scenario& plant, const Edition& edition) {
   std::array<std::int32_t, 3> found{};
   const auto prepare = [&](Request& request) {
@@ -70,12 +92,10 @@ std::array<std::int32_t, 3> counts(Scenario& plant, const Edition& edition) {
 }
 
 void expect_only_whole_runs(Scenario& plant, const Edition& edition) {
-  // At some scan both are between runs, unless one was given up.
-  std::int32_t fewest = INT32_MAX;
-  for (int look = 0; look < 2000 && fewest != 0; ++look)
-    fewest = std::min(fewest, counts(plant, edition)[0]);
-  EXPECT_EQ(fewest, 0);
-  EXPECT_GT(counts(plant, edition)[1], 0);
+  // A run that was given up shows when its task begins the next.
+  const std::int32_t ended = counts(plant, edition)[1];
+  plant.run_periods(110);
+  EXPECT_GE(counts(plant, edition)[1], ended + 2);
   EXPECT_EQ(counts(plant, edition)[2], 0);
 }
 
@@ -88,6 +108,36 @@ TEST(TaskSlices, ARunGoesOnThroughAKillAtAnyMoment) {
     EXPECT_LE(plant.longest_gap(), 2.0);
     expect_only_whole_runs(plant, editions()[0]);
   }
+}
+
+/// The longest gap when `strike` hits the primary at any moment of a period, early in a run.
+double longest_gap_in_a_run(const auto& strike) {
+  static const Edition timed = compile(kTimedSource);
+  const Shape shape{.clients = 0};
+  double longest = 0;
+  for (Duration moment{}; moment < shape.period; moment += 170us) {
+    Setup setup = small_plant(shape, moment.count());
+    setup.programs = {{timed.program, timed.initial_image}};
+    Scenario plant(shape, std::move(setup));
+    plant.run_periods(200);
+    while (counts(plant, timed)[0] != 0) continue;
+    while (counts(plant, timed)[0] == 0) continue;
+    plant.world.run_for(moment);
+    plant.longest_gap();
+    strike(plant.host(0));
+    EXPECT_TRUE(plant.becomes_healthy());
+    expect_only_whole_runs(plant, timed);
+    longest = std::max(longest, plant.longest_gap());
+  }
+  return longest;
+}
+
+TEST(TaskSlices, TheFirstOutputsAfterADeathWaitForNoSlice) {
+  EXPECT_LE(longest_gap_in_a_run([](Host& host) { host.crash(); }), 1.55);
+}
+
+TEST(TaskSlices, NorDoThoseAfterAStall) {
+  EXPECT_LE(longest_gap_in_a_run([](Host& host) { host.freeze(1500us); }), 1.4);
 }
 
 TEST(TaskSlices, AChangeWaitsForTheEndOfEveryRun) {

@@ -92,6 +92,41 @@ TEST(TaskSlices, OnceItsWorkIsKnownARunIsSpreadOverItsInterval) {
   EXPECT_EQ(slices_for("110000"), 14);
 }
 
+std::string scan_late(Machine& machine) {
+  machine.image()[late_mark_of(machine.program()).value()] = 1;
+  return machine.scan();
+}
+
+TEST(TaskSlices, ALateScanGivesALongRunOneRoundAndAShortOneAll) {
+  const std::string units = program_of("i, Sum : DINT; n : DINT := 10;",
+                                       "Sum := 0; FOR i := 1 TO n DO Sum := Sum + 1; END_FOR;");
+  Machine machine(two_tasks(units, "CONTINUOUS := TRUE, SLICE := 1000"));
+  machine.scan();
+  scan_late(machine);
+  EXPECT_FALSE(is_mid_run(machine));
+  machine.set("Slow.n", "1000");
+  machine.scan();
+  const int before = std::stoi(machine.get("Slow.Sum"));
+  scan_late(machine);
+  EXPECT_EQ(std::stoi(machine.get("Slow.Sum")), before + 1);
+  EXPECT_LT(finish_run(machine), 12);
+  EXPECT_EQ(machine.get("Slow.Sum"), "1000");
+  scan_late(machine);
+  EXPECT_TRUE(is_mid_run(machine));
+  EXPECT_EQ(machine.get("Slow.Sum"), "1000");  // It has paused at its start.
+}
+
+TEST(TaskSlices, LateScansBringNoRunNearerToItsFault) {
+  Machine machine(
+      two_tasks(program_of("", "WHILE TRUE DO ; END_WHILE;"), "INTERVAL := T#100ms, SLICE := 99"));
+  for (int slice = 0; slice < 59; ++slice) {
+    ASSERT_EQ(machine.scan(), "");
+    ASSERT_EQ(scan_late(machine), "");
+  }
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_THAT(machine.scan(), HasSubstr("has not ended after 60 periods"));
+}
+
 TEST(TaskSlices, TheRulesOfTheLastReleaseHaveNone) {
   const CompileOptions old{.dialect = {.rules = Level::k0_7}};
   const std::string units =

@@ -315,10 +315,10 @@ bool Clients::gives_way(Request& request, Image& image, Instant now) {
   return request.missed_write;
 }
 
-std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now) {
+std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now, std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  if (const ByteView patch = steer_runs(image); !patch.empty()) applied_[applied++] = patch;
+  if (const ByteView patch = steer_runs(image, late_mark); !patch.empty()) applied_[applied++] = patch;
   st::Presses presses(image.program());
   bool has_pressed = false;
   for (Entry& entry : entries()) {
@@ -376,18 +376,24 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
   return {applied_.data(), applied};
 }
 
-ByteView Clients::steer_runs(Image& image) {
-  if (!st::has_run_flag(image.program(), st::kMidRun)) return {};
-  // A run that went on after its fault would only meet that again.
-  const bool gives_up = static_cast<bool>(image.ledger().fault());
+ByteView Clients::steer_runs(Image& image, std::optional<std::uint32_t> late_mark) {
+  const bool is_mid_run = st::has_run_flag(image.program(), st::kMidRun);
+  if (!is_mid_run && !late_mark) return {};
+  wire::Writer writer(run_patch_);
+  const auto put = [&](std::uint32_t offset, std::uint8_t mask, std::uint8_t bits) {
+    const wire::Patch patch{offset, mask, {&bits, 1}};
+    writer(patch);
+  };
   const auto awaits_end = [](const Entry& entry) {
     return entry.stage == Stage::held && entry.request->change;
   };
-  if (!gives_up && std::ranges::none_of(entries(), awaits_end)) return {};
-  const std::uint8_t bits = gives_up ? 0 : st::kWindDown;
-  const wire::Patch patch{st::kRunFlagsAt, gives_up ? st::kMidRun : st::kWindDown, {&bits, 1}};
-  wire::Writer writer(run_patch_);
-  writer(patch);
+  if (is_mid_run && image.ledger().fault()) {
+    // A run that went on after its fault would only meet that again.
+    put(st::kRunFlagsAt, st::kMidRun, 0);
+  } else if (is_mid_run && std::ranges::any_of(entries(), awaits_end)) {
+    put(st::kRunFlagsAt, st::kWindDown, st::kWindDown);
+  }
+  if (late_mark) put(*late_mark, 1, 1);
   wire::apply_patches(writer.written(), image.program(), [&](Region part) { image.mark(part); });
   return writer.written();
 }

@@ -40,8 +40,10 @@ class Clients {
   /// Makes the first waiting change of program that fits the settled image, and turns away the
   /// writes that were meant for another program than the image has then.
   void change_program(Image& image, const Editions& editions);
-  /// Applies the writes that the image has not had, and returns their patches.
-  std::span<const ByteView> apply_writes(Image& image, const Devices* devices, Instant now);
+  /// Applies the writes that the image has not had, and returns their patches. `late_mark` is that
+  /// of st/task_runs.hpp, in a scan that has no time for slices.
+  std::span<const ByteView> apply_writes(Image& image, const Devices* devices, Instant now,
+                                         std::optional<std::uint32_t> late_mark = {});
   /// The image holds a new scan, which `ran` the program or did not.
   void follow_presses(Image& image, bool ran);
   /// Every waiting request has joined `scan`.
@@ -90,17 +92,16 @@ class Clients {
   bool gives_way(Request& request, Image& image, Instant now);
   /// Puts them into the image, and gives the patches that do the same.
   ByteView begin(const st::Presses& presses, Image& image);
-  /// Has the tasks that run in slices wind down for a change, or give up after a fault. It is a
-  /// patch, as a client's write is, so that a replay does the same. Empty in nearly every scan.
-  ByteView steer_runs(Image& image);
+  /// Has the tasks that run in slices hurry, wind down for a change, or give up after a fault. It is a patch, as a client's write is, so that a replay does the same. Empty in nearly every scan.
+  ByteView steer_runs(Image& image, std::optional<std::uint32_t> late_mark);
   void obey(const Request& request, Image& image) const;
 
   Instant began_;
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops + 2> applied_{};
-  /// One of those, in a scan that tells the tasks to wind down or to give up their runs.
-  std::array<std::uint8_t, 16> run_patch_{};
+  /// One of those, in a scan that steers the tasks' runs.
+  std::array<std::uint8_t, 32> run_patch_{};
   /// The last of those, in a scan in which presses begin.
   std::array<std::uint8_t, st::kLineBytes> press_patches_{};
   WriteOrder order_;

@@ -26,6 +26,12 @@ bool is_mid_run(Copy& copy) {
   return !copy.ledger().halted() && st::has_run_flag(copy.image.program(), st::kMidRun);
 }
 
+/// As after a takeover or a stall, and not after the usual wait for inputs or for other scans.
+bool is_too_late_for_slices(const Copy& copy, Instant now) {
+  const Timing& timing = copy.context.timing;
+  return now - copy.due > std::max(timing.suspicion, timing.lead - copy.scan_allowance);
+}
+
 /// Those that have left the roster, but whose watchdog has yet to run out. No primary has counted
 /// their trips.
 CouplerSet lapsing_couplers(const Copy& copy) {
@@ -311,7 +317,9 @@ Turn Primary::scan() {
   std::optional<wire::Members> members;
   if (usher_.is_needed() && secure_ && !final)
     members = usher_.next_members(has_unsaved_writes(), began);
-  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members}, began);
+  // Never twice in a row, or a lane that is always late would starve the slow tasks.
+  hurried_ = edition.has_slow_tasks && !hurried_ && is_too_late_for_slices(copy_, began);
+  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members, hurried_}, began);
   if (!unsent_) return Turn::give_up;
   stop_in_doubt_ = was_running && copy_.ledger().stopped == kStoppedByOperator;
   // A rival that has no voters yet can win none, so only the first roster counts.

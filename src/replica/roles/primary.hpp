@@ -112,6 +112,8 @@ class Primary {
   /// Its heir and the couplers have the inherited scan, so the first of its own waits for no word.
   bool scans_ahead_ = false;
   bool secure_ = false;
+  /// The last scan was late, and so cut the slow tasks' slices short.
+  bool hurried_ = false;
   /// The newest scan took an operator's stop, which a takeover could still undo.
   bool stop_in_doubt_ = false;
   /// The last scan would have changed the roster, if the group had allowed it.

@@ -65,7 +65,10 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
                          : copy.samples.take(image, copy.held.cycle, input.missed, input.began);
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
-  input.writes = clients.apply_writes(image, devices, input.began);
+  std::optional<std::uint32_t> late_mark;
+  if (orders.hurries && !ledger.halted()) [[unlikely]]
+    late_mark = st::late_mark_of(*copy.context.edition_of(ledger).program);
+  input.writes = clients.apply_writes(image, devices, input.began, late_mark);
   if (exchange != nullptr) exchange->take(image, input);
   copy.samples.note_differences(image);
   input.forces = force_bytes(ledger);

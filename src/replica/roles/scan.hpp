@@ -18,6 +18,8 @@ struct ScanOrders {
   bool follows_secure = false;
   /// The members from this scan on, if they change.
   std::optional<wire::Members> members;
+  /// Its outputs are to wait for no slice of a slow task.
+  bool hurries = false;
 };
 
 struct Record {

@@ -8,14 +8,17 @@ typedef struct {
   u32 slices_of_last_run;
   u8 is_owed;
   u8 overran;
+  u32 hurried;    // Those of its slices that were cut short.
   i64 done;       // By its present run.
   i64 most_done;  // By any run that has ended.
 } task_record;
 
-// What the tasks that share their work have done in this scan, and the MID_RUN and MID_FIRST_RUN
-// that it will leave. They lie in the first record's line, and are 0 between scans.
+// What the tasks that share their work have done in this scan, the MID_RUN and MID_FIRST_RUN that
+// it will leave, and a host's word that it is late. They lie in the first record's line, and are 0
+// between scans.
 #define SHARED_WORK AT(i64, IMAGE_BYTES + LINE - 8)
 #define GOES_ON m[IMAGE_BYTES + LINE - 9]
+#define IS_LATE m[IMAGE_BYTES + LINE - 10]
 
 // Code that can pause is passed one of these as its context.
 typedef struct {
@@ -129,10 +132,10 @@ INLINE void begin_turns(u8* m, u8* k) {
 }
 INLINE void end_turns(u8* m) {
   RUN_FLAGS = (RUN_FLAGS & ~(MID_RUN | MID_FIRST_RUN | WIND_DOWN)) | GOES_ON;
-  SHARED_WORK = GOES_ON = 0;
+  SHARED_WORK = GOES_ON = IS_LATE = 0;
 }
 
-// A takeover repeats a scan, and so has less time to spare the longer that is. So a task whose runs
+// Standbys wait for a scan's usual time before they take its primary for dead. So a task whose runs
 // have needed several slices takes only as much as ends its longest in time.
 static i64 work_for(const u8* m, const task_plan* plan, const task_record* run) {
   if (!plan->shares_work) return plan->work;
@@ -157,16 +160,19 @@ static APART u64 take_turn(ENVIRONMENT, const task_plan* plan, int is_due) {
     if (waits || !is_due) RUN_FLAGS |= RAN_SLICE;
     if (waits) return 0;
     run->is_owed = 0;
-    run->done = 0;
+    run->done = run->hurried = 0;
   }
-  REQUIRE(run->slices < plan->most_slices, FAULT_STEPS, plan->site);
+  REQUIRE(run->slices - run->hurried < plan->most_slices, FAULT_STEPS, plan->site);
   EACH_SPAN(plan) __builtin_memcpy(m + plan->others + first, m + span->at, span->size);
   if (is_later) enter_run(m, plan);
   if (IS_HELD) {
     AT(i32, HOLDS_AT) = 0;
     if (SLICES_MARK) mark(k, HOLDS_AT, 4);
   }
-  const i64 work = work_for(m, plan, run);
+  // Outputs that are late already wait for no long run. It pauses at the first place where it can.
+  const int hurries = IS_LATE && (is_later || run->slices_of_last_run > 1);
+  run->hurried += hurries;
+  const i64 work = hurries ? 0 : work_for(m, plan, run);
   slice_context own = {{STEP_BUDGET, c->now, c->services}, work, is_later, is_later};
   const u64 stack = AT(u64, STACK_COUNT);
   const u64 outcome = plan->code(&own.base, m, k);
