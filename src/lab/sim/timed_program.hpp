@@ -6,12 +6,13 @@
 
 namespace vplc::sim {
 
-/// A program whose every scan moves a simulated thread's time on. One that has a global LTIME
+/// A program whose every scan moves a simulated thread's time on. One with slow tasks and a global LTIME
 /// `SimulatedWork` takes as much longer as it adds to that.
 class TimedProgram final : public st::WrappedProgram {
  public:
   TimedProgram(std::shared_ptr<const Program> program, Duration cost, Duration& time)
       : WrappedProgram(std::move(program)), cost_(cost), time_(&time) {
+    if (!has_slow_tasks()) return;
     for (const st::Tag& tag : tags()) {
       if (tag.name == "SimulatedWork") work_at_ = tag.region.offset;
     }
