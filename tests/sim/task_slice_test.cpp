@@ -62,7 +62,8 @@ Edition compile(std::string_view source) {
 }
 
 const std::array<Edition, 2>& editions() {
-  static const std::array both{compile(fmt::format(kSource, "")), compile(fmt::format(kSource, "Added : ARRAY[1..99] OF DINT;"))};
+  static const std::array both{compile(fmt::format(kSource, "")),
+                               compile(fmt::format(kSource, "Added : ARRAY[1..99] OF DINT;"))};
   return both;
 }
 
@@ -76,7 +77,8 @@ Setup sliced_plant(std::uint64_t seed) {
   return setup;
 }
 
-/// The runs that have begun and not ended, the runs that have ended, and those that had a wrong sum or followed one that never ended.
+/// The runs that have begun and not ended, the runs that have ended, and those that had a wrong sum
+/// or followed one that never ended.
 std::array<std::int32_t, 3> counts(Scenario& plant, const Edition& edition) {
   std::array<std::int32_t, 3> found{};
   const auto prepare = [&](Request& request) {

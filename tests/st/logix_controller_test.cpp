@@ -204,6 +204,43 @@ TEST(LogixMessages, OneWithNoPeerWaitsAndThenFails) {
   EXPECT_EQ(machine.get_all("m.DN m.ERR m:Message.Request"), "TRUE 0 2.5");
 }
 
+// 1756-RM003N, "MESSAGE Structure", page 157, and 1756-PM012, chapter 1, page 11.
+TEST(LogixMessages, ItsBitsFollowTheManual) {
+  Machine machine(
+      messaging("MessageType='CIP Data Table Write' RequestedLength='1' LocalElement='Level'"),
+      {.period = 10s});
+  const auto after = [&](const std::string& rungs) {
+    machine.trace("Go", rungs, "Go");
+    std::string bits;
+    for (const auto& [name, number] :
+         {std::pair("EW", 2), {"ER", 4}, {"DN", 5}, {"ST", 6}, {"EN", 7}}) {
+      const bool is_set = machine.get(fmt::format("m.{}", name)) == "TRUE";
+      EXPECT_EQ((std::stoi(machine.get("m.FLAGS")) >> number & 1) != 0, is_set) << name;
+      if (is_set) bits += fmt::format("{}{}", bits.empty() ? "" : " ", name);
+    }
+    return bits;
+  };
+  EXPECT_EQ(after("TRUE"), "EW EN");
+  EXPECT_EQ(after("FALSE"), "ST EN");  // ST takes the place of EW, and EN outlasts the rung.
+  EXPECT_EQ(after("FALSE FALSE FALSE FALSE"), "ER");
+  EXPECT_EQ(machine.get("m.ERR"), "1");  // A connection's failure, by page 165.
+  EXPECT_EQ(after("TRUE"), "EW EN");     // Only a rise of the rung clears ER, or DN.
+  machine.set("m:Message.Connected", "TRUE");
+  EXPECT_EQ(after("TRUE TRUE"), "DN EN");
+  EXPECT_EQ(after("FALSE FALSE"), "DN");
+  EXPECT_EQ(after("TRUE"), "EW EN");
+}
+
+// The rung that page 156 of 1756-RM003N advises.
+TEST(LogixMessages, ARungWithItsOwnEnableBitWaitsForEachEnd) {
+  Machine machine(
+      messaging("MessageType='CIP Data Table Write' RequestedLength='1' LocalElement='Level'",
+                "XIC(Go)XIO(m.EN)MSG(m)"));
+  EXPECT_EQ(machine.trace("Go", "TRUE FALSE TRUE FALSE TRUE", "m.EW"), "1 0 0 0 0");
+  machine.set("m:Message.Connected", "TRUE");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE TRUE TRUE", "m.DN"), "1 0 1 0");
+}
+
 TEST(LogixMessages, AnAttributeComesFromAnAddress) {
   const CompileOptions wired{
       .dialect = {.wired_tags = {{"m:Message.Connected", "%IX0.0"}, {"m:Message.Reply", "%ID4"}}}};
@@ -359,12 +396,14 @@ TEST(LogixProcess, AScaleMapsItsRangeAndLimitsIfAsked) {
   EXPECT_EQ(machine.get_all("s.MaxAlarm s.Out"), "TRUE 1020.0");
 }
 
-/// A scan is a minute. It ramps by 5 to 10, soaks for 2, and ramps by 2 to 6.
-Machine profile() {
+/// A scan is a minute. It ramps by 5 to 10, soaks for 2, and ramps by 2 to 6. Its tag has
+/// never run.
+Machine new_profile() {
   const std::string members =
       "PV,RampDeadband,SoakDeadband,OutProg,SoakTimeProg,OutOper,SoakTimeOper,Out,SoakTimeLeft:"
       "REAL "
-      "NumberOfSegs:DINT=2 CurrentSegProg,CurrentSegOper,CurrentSeg,Status:DINT Manual:BOOL=1 "
+      "NumberOfSegs:DINT=2 CurrentSegProg,CurrentSegOper,CurrentSeg,Status:DINT "
+      "Manual,"
       "PVFault,ManHoldAftInit,CyclicSingle,TimeRate,GuarRamp,GuarSoak,ProgProgReq,ProgOperReq,"
       "ProgAutoReq,ProgManualReq,ProgHoldReq,OperProgReq,OperOperReq,OperAutoReq,OperManualReq,"
       "Initialize,ProgValueReset,GuarRampOn,GuarSoakOn,ProgOper,Auto,Hold,InstructFault,PVFaulted,"
@@ -378,11 +417,93 @@ Machine profile() {
                                    {"Goal[0]", "10"},
                                    {"Soak[0]", "2"},
                                    {"Ramp[1]", "2"},
-                                   {"Goal[1]", "6"},
-                                   {"r.Initialize", "TRUE"}})
+                                   {"Goal[1]", "6"}})
     machine.set(tag, value);
+  return machine;
+}
+
+Machine profile() {
+  Machine machine = new_profile();
+  machine.set("r.Manual", "TRUE");
+  machine.set("r.Initialize", "TRUE");
   machine.scan();
   return machine;
+}
+
+void set_all(Machine& machine, std::initializer_list<const char*> tags) {
+  for (const char* tag : tags) machine.set(tag, "TRUE");
+}
+
+// 1756-RM006K, RMPS, "Execution", page 117: the first run, and the first scan.
+TEST(LogixProcess, ANewProfileBeginsInOperatorManualWithItsFirstSoakTime) {
+  Machine machine = new_profile();
+  machine.set("r.CurrentSeg", "1");
+  set_all(machine, {"r.OperProgReq", "r.OperAutoReq", "r.ProgValueReset", "r.ProgProgReq"});
+  machine.scan();
+  EXPECT_EQ(machine.get_all("r.ProgOper r.Manual r.CurrentSeg r.SoakTimeProg r.SoakTimeOper"),
+            "FALSE TRUE 0 2.0 2.0");
+  EXPECT_EQ(machine.get_all("r.OperProgReq r.OperAutoReq r.ProgProgReq"), "FALSE FALSE FALSE");
+  machine.set("r.OperAutoReq", "TRUE");
+  EXPECT_EQ(machine.trace("r.PV", "0 0 0 0 0", "r.Out"), "5.0 10.0 10.0 10.0 8.0");
+}
+
+// "Ramping" and "Guaranteed Ramping", page 124.
+TEST(LogixProcess, ARampGoesByRateOrByTimeAndStopsAtItsSoakValue) {
+  const auto ramp = [](const char* by_time, const char* from, const char* value) {
+    Machine machine = profile();
+    machine.set("r.TimeRate", by_time);
+    machine.set("Ramp[0]", value);
+    machine.trace("r.OutOper", from, "r.Out");
+    machine.set("r.OperAutoReq", "TRUE");
+    return machine.trace("r.PV", "0 0 0 0", "r.Out");
+  };
+  EXPECT_EQ(ramp("FALSE", "0", "4"), "4.0 8.0 10.0 10.0");
+  EXPECT_EQ(ramp("FALSE", "20", "4"), "16.0 12.0 10.0 10.0");
+  EXPECT_EQ(ramp("TRUE", "2", "4"), "4.0 6.0 8.0 10.0");
+  EXPECT_EQ(ramp("TRUE", "20", "2.5"), "16.0 12.0 10.0 10.0");
+
+  Machine machine = profile();
+  machine.set("Ramp[0]", "3");
+  machine.set("r.RampDeadband", "1");
+  set_all(machine, {"r.GuarRamp", "r.OperAutoReq"});
+  EXPECT_EQ(machine.trace("r.PV", "0 1.5 4.5 2.5", "r.GuarRampOn"), "0 1 1 0");
+  EXPECT_EQ(machine.get("r.Out"), "6.0");
+}
+
+// The operands of RMPS, in the help of Logix Designer 37.
+TEST(LogixProcess, AnInvalidRampOrSoakTimeEndsInOperatorManualOrProgramHold) {
+  for (const auto& [entry, bit] :
+       {std::pair("Ramp[0]", "r.RampValueInv"), {"Soak[0]", "r.SoakTimeInv"}}) {
+    for (const bool by_program : {false, true}) {
+      Machine machine = profile();
+      by_program ? set_all(machine, {"r.ProgProgReq", "r.ProgAutoReq"})
+                 : set_all(machine, {"r.OperAutoReq"});
+      EXPECT_EQ(machine.trace(entry, "5 -1 -1", "r.Out"), "5.0 5.0 5.0");
+      EXPECT_EQ(machine.get_all(std::string(bit) + " r.Auto r.Hold r.Manual"),
+                by_program ? "TRUE FALSE TRUE FALSE" : "TRUE FALSE FALSE TRUE");
+    }
+  }
+}
+
+// "Description", page 117.
+TEST(LogixProcess, AProfileGoesOnFromItsLastValidOutput) {
+  Machine machine = profile();
+  set_all(machine, {"r.TimeRate", "r.OperAutoReq"});
+  EXPECT_EQ(machine.trace("Goal[0]", "10 NAN 10", "r.Out"), "2.0 nan 4.0");
+}
+
+// 1756-PM009J, chapter 1, page 19, on the control by program or operator.
+TEST(LogixProcess, TheProgramsRequestsComeFirstAndOperatorControlWinsATie) {
+  const auto has_program_control = [](std::initializer_list<const char*> requests) {
+    Machine machine = profile();
+    set_all(machine, requests);
+    machine.scan();
+    return machine.get("r.ProgOper") == "TRUE";
+  };
+  EXPECT_TRUE(has_program_control({"r.OperProgReq"}));
+  EXPECT_TRUE(has_program_control({"r.ProgProgReq", "r.OperOperReq"}));
+  EXPECT_FALSE(has_program_control({"r.ProgOperReq", "r.OperProgReq"}));
+  EXPECT_FALSE(has_program_control({"r.ProgProgReq", "r.ProgOperReq"}));
 }
 
 TEST(LogixProcess, AProfileRampsAndSoaksAndThenFallsToManual) {

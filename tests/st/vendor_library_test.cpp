@@ -110,6 +110,42 @@ TEST(PackMl, ProductionHasAllSeventeenStates) {
   EXPECT_THAT(machine.unconfirmed(), HasSubstr("PML_StateMachine"));
 }
 
+// The three figures in section 2.3.1.1 of Beckhoff's manual of Tc3_PackML_V2, version 1.2.
+TEST(PackMl, EachStateHasTheArrowsOfItsFigureAndNoOthers) {
+  // Each state by its number, where its own orders lead, and the modes up to which it exists.
+  struct State {
+    int number;
+    std::map<int, int> arrows;
+    int last_mode = 3;
+  };
+  const std::vector<State> states{
+      {1, {{99, 2}}},      {2, {{1, 15}}},     {3, {{99, 6}}},
+      {4, {{2, 3}}},       {5, {{7, 14}}, 1},  {6, {{4, 10}, {6, 13}, {99, 16}}},
+      {7, {{99, 2}}},      {8, {{99, 9}}},     {9, {{9, 1}}},
+      {10, {{99, 11}}, 2}, {11, {{5, 12}}, 2}, {12, {{99, 6}}, 2},
+      {13, {{99, 5}}, 1},  {14, {{99, 6}}, 1}, {15, {{99, 4}}},
+      {16, {{99, 17}}, 1}, {17, {{1, 15}}, 1}};
+  const std::set<int> without_stop{1, 2, 7, 8, 9};
+  Machine machine = packaging("1");
+  const Bytes fresh = machine.image();
+  for (const int mode : {1, 2, 3}) {
+    for (auto [number, arrows, last_mode] : states) {
+      if (mode > last_mode) continue;
+      if (!without_stop.contains(number)) arrows[3] = 7;
+      if (number != 8 && number != 9) arrows[8] = 8;
+      for (const int order : {1, 2, 3, 4, 5, 6, 7, 8, 9, 99}) {
+        const bool leads_on = arrows.contains(order) && mode <= states[arrows[order] - 1].last_mode;
+        machine.image() = fresh;
+        machine.set("Mode", std::to_string(mode));
+        machine.set("m.eState", std::to_string(number));
+        EXPECT_EQ(machine.trace("Order", std::to_string(order), "State"),
+                  std::to_string(leads_on ? arrows[order] : number))
+            << "mode " << mode << ", state " << number << ", order " << order;
+      }
+    }
+  }
+}
+
 TEST(PackMl, OtherModesLackSomeStates) {
   const std::string to_execute = "8 99 9 99 1 99 2 99 ";
   const auto after = [&](Machine machine, const std::string& orders) {
@@ -140,6 +176,7 @@ TEST(PackMl, AUnitWaitsForItsActiveSubunits) {
   EXPECT_EQ(machine.trace("Order", "99", "State"), "9");
 }
 
+// The figure in section 2.3.1.3.
 TEST(PackMl, AModeChangesOnlyInTheStatesThatBothAllow) {
   Machine machine(
       "{tool 'twincat'} " +

@@ -6,8 +6,8 @@
 
 namespace vplc::sim {
 
-/// A program whose every scan moves a simulated thread's time on. One with slow tasks and a global LTIME
-/// `SimulatedWork` takes as much longer as it adds to that.
+/// A program whose every scan moves a simulated thread's time on. One with slow tasks and a global
+/// LTIME `SimulatedWork` takes as much longer as it adds to that.
 class TimedProgram final : public st::WrappedProgram {
  public:
   TimedProgram(std::shared_ptr<const Program> program, Duration cost, Duration& time)

@@ -315,10 +315,12 @@ bool Clients::gives_way(Request& request, Image& image, Instant now) {
   return request.missed_write;
 }
 
-std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now, std::optional<std::uint32_t> late_mark) {
+std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now,
+                                                std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  if (const ByteView patch = steer_runs(image, late_mark); !patch.empty()) applied_[applied++] = patch;
+  if (const ByteView patch = steer_runs(image, late_mark); !patch.empty())
+    applied_[applied++] = patch;
   st::Presses presses(image.program());
   bool has_pressed = false;
   for (Entry& entry : entries()) {

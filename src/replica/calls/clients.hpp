@@ -92,7 +92,9 @@ class Clients {
   bool gives_way(Request& request, Image& image, Instant now);
   /// Puts them into the image, and gives the patches that do the same.
   ByteView begin(const st::Presses& presses, Image& image);
-  /// Has the tasks that run in slices hurry, wind down for a change, or give up after a fault. It is a patch, as a client's write is, so that a replay does the same. Empty in nearly every scan.
+  /// Has the tasks that run in slices hurry, wind down for a change, or give up after a fault. It
+  /// is a patch, as a client's write is, so that a replay does the same. Empty in nearly every
+  /// scan.
   ByteView steer_runs(Image& image, std::optional<std::uint32_t> late_mark);
   void obey(const Request& request, Image& image) const;
 

@@ -319,7 +319,8 @@ Turn Primary::scan() {
     members = usher_.next_members(has_unsaved_writes(), began);
   // Never twice in a row, or a lane that is always late would starve the slow tasks.
   hurried_ = edition.has_slow_tasks && !hurried_ && is_too_late_for_slices(copy_, began);
-  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members, hurried_}, began);
+  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members, hurried_},
+                     began);
   if (!unsent_) return Turn::give_up;
   stop_in_doubt_ = was_running && copy_.ledger().stopped == kStoppedByOperator;
   // A rival that has no voters yet can win none, so only the first roster counts.

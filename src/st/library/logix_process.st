@@ -155,7 +155,7 @@ FUNCTION LOGIX__RMPS_STEP : BOOL
     ELSE
       Step := ABS(Goal - R.__Out);
     END_IF;
-    R.__Out := SEL(Step >= ABS(Goal - R.__Out), R.__Out + SEL(Goal > R.__Out, -Step, Step), Goal);
+    R.__Out := SEL(Step < ABS(Goal - R.__Out), Goal, R.__Out + SEL(Goal > R.__Out, -Step, Step));
     RETURN;
   END_IF;
   R.GuarSoakOn := R.GuarSoak AND ABS(R.Out - R.PV) > MAX(R.SoakDeadband, 0.0);
@@ -166,7 +166,7 @@ END_FUNCTION
 
 FUNCTION LOGIX__RMPS
   VAR_IN_OUT R : RAMP_SOAK; Ramps, Goals, Soaks : ARRAY[*] OF REAL; END_VAR
-  VAR Now, Room, Segment : DINT; Minutes : LREAL; Halts, IsKnown : BOOL; END_VAR
+  VAR Now, Room, Segment : DINT; Minutes, Valid, Start : LREAL; Halts, IsKnown : BOOL; END_VAR
   Now := TO_DINT(LTIME_TO_LINT(LTIME()) / 1000000);
   Minutes := SEL(R.__Ran, 0.0, TO_LREAL(Now - R.__Time) / 60000.0);
   R.__Time := Now;
@@ -177,8 +177,17 @@ FUNCTION LOGIX__RMPS
       R.ProgProgReq := FALSE; R.ProgOperReq := FALSE; R.ProgAutoReq := FALSE;
       R.ProgManualReq := FALSE; R.ProgHoldReq := FALSE;
     END_IF;
-    R.__Out := R.Out; R.__Start := R.Out; R.__Left := R.SoakTimeLeft;
+    IF IS_VALID(R.Out) THEN R.__Out := R.Out; END_IF;
+    R.__Start := R.__Out; R.__Left := R.SoakTimeLeft;
   END_IF;
+  IF NOT (R.Auto OR R.Manual OR R.Hold) THEN  // Only a tag that has never run has no mode.
+    R.ProgOper := FALSE; R.CurrentSeg := 0;
+    IF Soaks[0] >= 0.0 THEN
+      R.SoakTimeProg := Soaks[0]; R.SoakTimeOper := Soaks[0]; R.__Left := Soaks[0];
+    END_IF;
+  END_IF;
+  Valid := R.__Out;
+  Start := R.__Start;
   IF R.Initialize AND NOT (R.Auto OR R.Hold) THEN
     R.CurrentSegProg := 0; R.CurrentSegOper := 0;
     R.SoakTimeProg := Soaks[0]; R.SoakTimeOper := Soaks[0];
@@ -187,8 +196,8 @@ FUNCTION LOGIX__RMPS
   R.Initialize := FALSE;
   Room := TO_DINT(MIN(UPPER_BOUND(Ramps, 1), UPPER_BOUND(Goals, 1), UPPER_BOUND(Soaks, 1))) + 1;
   IsKnown := R.CurrentSeg >= 0 AND R.CurrentSeg < MIN(Room, R.NumberOfSegs);
-  R.RampValueInv := IsKnown AND_THEN Ramps[R.CurrentSeg] < 0.0;
-  R.SoakTimeInv := IsKnown AND_THEN Soaks[R.CurrentSeg] < 0.0;
+  R.RampValueInv := IsKnown AND_THEN NOT (Ramps[R.CurrentSeg] >= 0.0);
+  R.SoakTimeInv := IsKnown AND_THEN NOT (Soaks[R.CurrentSeg] >= 0.0);
   LOGIX__RMPS_CHECK(R, Room);
   Halts := R.PVFault OR R.NumberOfSegsInv OR R.RampValueInv OR R.SoakTimeInv OR NOT IsKnown OR
            (R.__Ended AND NOT R.CyclicSingle) OR (R.ManHoldAftInit AND NOT R.__Ran);
@@ -214,14 +223,17 @@ FUNCTION LOGIX__RMPS
     END_IF;
   END_IF;
   R.Out := TO_REAL(R.__Out);
+  IF NOT IS_VALID(R.Out) THEN R.__Out := Valid; R.__Start := Start; END_IF;
   R.SoakTimeLeft := TO_REAL(R.__Left);
   // The inputs that are not in charge follow, so that a change of mode makes no bump.
   IF R.ProgOper OR NOT R.Manual OR R.__Ended THEN
-    R.OutOper := R.Out; R.CurrentSegOper := R.CurrentSeg; R.SoakTimeOper := R.SoakTimeLeft;
+    R.OutOper := TO_REAL(R.__Out);
+    R.CurrentSegOper := R.CurrentSeg; R.SoakTimeOper := R.SoakTimeLeft;
   END_IF;
   IF R.ProgValueReset THEN
     IF NOT (R.ProgOper AND R.Manual) THEN
-      R.OutProg := R.Out; R.CurrentSegProg := R.CurrentSeg; R.SoakTimeProg := R.SoakTimeLeft;
+      R.OutProg := TO_REAL(R.__Out);
+      R.CurrentSegProg := R.CurrentSeg; R.SoakTimeProg := R.SoakTimeLeft;
     END_IF;
     R.ProgProgReq := FALSE; R.ProgOperReq := FALSE; R.ProgAutoReq := FALSE;
     R.ProgManualReq := FALSE; R.ProgHoldReq := FALSE;
