@@ -12,6 +12,7 @@
 #include "deploy/revision/program_copy.hpp"
 #include "os/synced_file.hpp"
 #include "plant/description/eds_copies.hpp"
+#include "plant/gsdml/excerpt_mark.hpp"
 #include "st/front/folders.hpp"
 #include "st/front/twincat/exclusions.hpp"
 #include "st/limits.hpp"
@@ -198,8 +199,13 @@ class Pull {
   [[nodiscard]] Step step_for(const std::string& path, const Text& own) const {
     const Text& running = running_[path];
     if (own == running) return {};
-    const bool is_unedited =
-        own == base_[path] || (!base_.withdrawn.files.empty() && own == base_.withdrawn[path]);
+    // An excerpt is nobody's work, and must never replace the vendor's whole file.
+    const auto is_excerpt = [](const Text& text) {
+      return text.content && text.content->starts_with(plant::gsdml::kExcerptBegins);
+    };
+    if (is_excerpt(running) && own.content && !is_excerpt(own)) return {};
+    const bool is_unedited = is_excerpt(own) || own == base_[path] ||
+                             (!base_.withdrawn.files.empty() && own == base_.withdrawn[path]);
     if (!running.content) return step_for_removed(path, is_unedited);
     const bool has_news = running != base_[path];
     const auto left = [&](std::string_view why) {

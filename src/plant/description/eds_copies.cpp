@@ -29,7 +29,7 @@ std::map<std::string, std::string> take_out_eds_copies(std::string& description)
     if (end == std::string::npos) break;
     const std::size_t length = end + kEdsCopyEnds.size() - at;
     const toml::table copy = parse_toml("eds_file", description.substr(at, length));
-    const auto table = copy["eds_file"][0];
+    const auto table = copy[copy.contains("gsdml_file") ? "gsdml_file" : "eds_file"][0];
     const std::string_view text = table["text"].value_or(std::string_view("\n"));
     files[table["name"].value_or("")] = bytes_of(text.substr(0, text.size() - 1));
     description.erase(at, length);

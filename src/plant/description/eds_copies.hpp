@@ -1,4 +1,4 @@
-// The copies of EDS files in a description's text. See eds_files.hpp.
+// The copies of EDS and GSDML files in a description's text. See eds_files.hpp.
 #pragma once
 
 #include <map>

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <map>
-#include <set>
 #include <sstream>
 #include <utility>
 
@@ -11,12 +10,11 @@
 #include "base/file.hpp"
 #include "plant/description/eds_copies.hpp"
 #include "plant/description/read_description.hpp"
+#include "plant/description/read_gsdml.hpp"
 #include "plant/description/toml_text.hpp"
 
 namespace vplc::plant {
 namespace {
-
-constexpr std::size_t kMaxEdsBytes = 8U << 20;
 
 std::vector<Value> below(std::vector<Value> values, std::initializer_list<std::string_view> keys) {
   for (const std::string_view key : keys) {
@@ -51,46 +49,92 @@ eds::Sheet read_sheet(const Value& name, std::string_view text) {
   }
 }
 
-}  // namespace
+using Users = std::vector<const toml::table*>;
 
-void append_eds_files(const std::filesystem::path& file, std::string& text) {
-  if (text.find("enip") == std::string::npos || text.find("eds") == std::string::npos) return;
-  const toml::table document = parse_toml(file, text);
-  const std::vector<Value> root{{document, ""}};
-  std::map<std::string, Value> copies;
-  for (const Value& each : below(root, {"eds_file"})) {
-    const Table table = each.table({"name", "text"});
-    copies.emplace(table.require("name").text(), table.require("text"));
+/// Vendors' files of one format.
+struct Kind {
+  std::string_view protocol;
+  std::string_view key;
+  std::string_view table;
+  std::size_t most_bytes;
+  /// What is kept of the file. It checks that, since later a message could only name a line that
+  /// the user's file does not have.
+  std::string (*copy_of)(const Value& name, const std::string& content, const Users& users);
+};
+
+std::string copy_of_eds(const Value& name, const std::string& content, const Users& /*users*/) {
+  std::string text;
+  try {
+    text = plain_text(content, name.text());
+  } catch (const InputError& error) {
+    name.refuse(error.what());
   }
-  std::set<std::string> seen;
+  read_sheet(name, text);
+  return text;
+}
+
+constexpr std::array kKinds{Kind{"enip", "eds", "eds_file", 8U << 20, copy_of_eds},
+                            Kind{"profinet", "gsdml", "gsdml_file", 64U << 20, excerpt_of_gsdml}};
+
+/// The tables that name each file, in the order in which the files are first named.
+std::vector<std::pair<Value, Users>> files_named(const toml::table& document, const Kind& kind) {
+  const std::vector<Value> root{{document, ""}};
   std::vector<Value> devices = below(root, {"controller", "device"});
   std::ranges::copy(below(root, {"controller", "segment", "couplers"}),
                     std::back_inserter(devices));
-  for (const Value& value : below(devices, {"enip", "eds"})) {
+  std::vector<std::pair<Value, Users>> files;
+  std::map<std::string, std::size_t> numbers;
+  for (const Value& user : below(devices, {kind.protocol})) {
+    for (const Value& name : below({user}, {kind.key})) {
+      const auto [number, is_new] = numbers.emplace(name.text(), files.size());
+      if (is_new) files.emplace_back(name, Users());
+      files[number->second].second.push_back(user.node().as_table());
+    }
+  }
+  return files;
+}
+
+void append_copies(const std::filesystem::path& file, const Kind& kind, std::string& text) {
+  const toml::table document = parse_toml(file, text);
+  std::map<std::string, Value> copies;
+  for (const Value& each : below({{document, ""}}, {kind.table})) {
+    const Table table = each.table({"name", "text"});
+    copies.emplace(table.require("name").text(), table.require("text"));
+  }
+  for (const auto& [value, users] : files_named(document, kind)) {
     const std::string& name = value.text();
     const std::filesystem::path path = full_path(file).parent_path() / name;
     const auto copy = copies.find(name);
     std::error_code unreadable;
-    if (!seen.insert(name).second || (copy != copies.end() && !exists(path, unreadable))) continue;
+    if (copy != copies.end() && !exists(path, unreadable)) continue;
     std::string content;
     try {
-      content = plain_text(read_file(path, kMaxEdsBytes), name);
+      content = read_file(path, kind.most_bytes);
     } catch (const InputError& error) {
       value.refuse(error.what());
     }
-    const std::string entry = fmt::format("text = \"\"\"\n{}\n\"\"\"\n", escaped(content));
+    const std::string entry =
+        fmt::format("text = \"\"\"\n{}\n\"\"\"\n", escaped(kind.copy_of(value, content, users)));
     if (copy != copies.end()) {
       if (parse_toml(path, entry)["text"] == copy->second.text()) continue;
       copy->second.refuse(
-          fmt::format("{} differs from this copy of it. Delete this [[eds_file]] table to use the "
+          fmt::format("{} differs from this copy of it. Delete this [[{}]] table to use the "
                       "file, or move the file away",
-                      name));
+                      name, kind.table));
     }
-    // Later, a message could only name a line that the user's file does not have.
-    read_sheet(value, content);
     std::ostringstream quoted_name;
     quoted_name << toml::toml_formatter(value.node());
-    text += fmt::format("{}[[eds_file]]\nname = {}\n{}", kEdsCopyBegins, quoted_name.str(), entry);
+    text += fmt::format("{}[[{}]]\nname = {}\n{}", kEdsCopyBegins, kind.table, quoted_name.str(),
+                        entry);
+  }
+}
+
+}  // namespace
+
+void append_eds_files(const std::filesystem::path& file, std::string& text) {
+  for (const Kind& kind : kKinds) {
+    if (text.find(kind.protocol) != std::string::npos && text.find(kind.key) != std::string::npos)
+      append_copies(file, kind, text);
   }
 }
 

@@ -9,7 +9,8 @@
 
 namespace vplc::plant {
 
-/// Appends an [[eds_file]] for each that has none yet. Throws InputError.
+/// Appends an [[eds_file]] for each that has none yet, and a [[gsdml_file]] likewise. Throws
+/// InputError.
 void append_eds_files(const std::filesystem::path& file, std::string& text);
 
 /// By the name under which the description has it.

@@ -120,8 +120,9 @@ class Reader {
     const Table table =
         document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
                         "field", "controller", "link", "expose", "modbus_server", "mqtt",
-                        "networks", "eds_file", "heal_after", "trust_disks"});
+                        "networks", "eds_file", "gsdml_file", "heal_after", "trust_disks"});
     eds_files_ = read_eds_files(table);
+    gsdml_files_ = read_gsdml_files(table);
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");
@@ -263,7 +264,7 @@ class Reader {
     controller.period = table.require("period").duration(kShortestPeriod, kLongestPeriod);
     read_program(table, controller);
     read_redundancy(table, controller);
-    read_io(table, controller, eds_files_, addresses_);
+    read_io(table, controller, eds_files_, gsdml_files_, addresses_);
     if (const auto field = table.find("field")) {
       controller.field = look_up(*field, &Plant::field_index);
     }
@@ -390,6 +391,7 @@ class Reader {
   std::filesystem::path folder_;
   AddressBook addresses_;
   EdsFiles eds_files_;
+  GsdmlFiles gsdml_files_;
   Unique<std::string> process_names_;
   Unique<std::string> controller_names_;
   Unique<std::uint32_t> controller_ids_;

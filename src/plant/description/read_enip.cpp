@@ -5,6 +5,7 @@
 
 #include "base/coupler_identity.hpp"
 #include "base/error.hpp"
+#include "plant/description/forbid.hpp"
 #include "plant/eds/offer.hpp"
 
 namespace vplc::plant {
@@ -27,13 +28,6 @@ std::optional<Bytes> read_config(const Table& table) {
   Bytes bytes;
   for (const Value& byte : table.list("config")) bytes.push_back(byte.integer(0, UINT8_MAX));
   return bytes;
-}
-
-void forbid(const Table& table, std::initializer_list<std::string_view> keys,
-            std::string_view why) {
-  for (const std::string_view key : keys) {
-    if (const auto value = table.find(key)) value->refuse(fmt::format("'{}' {}", key, why));
-  }
 }
 
 eds::Offer offer_in_file(const Value& name, const Table& table, const EdsFiles& files) {

@@ -71,9 +71,11 @@ class Area {
 
 class IoReader {
  public:
-  IoReader(const Table& controller, const Controller& owner, const EdsFiles& eds_files)
+  IoReader(const Table& controller, const Controller& owner, const EdsFiles& eds_files,
+           const GsdmlFiles& gsdml_files)
       : owner_(owner),
         eds_files_(eds_files),
+        gsdml_files_(gsdml_files),
         rules_(owner.dialect.rules),
         period_(owner.period),
         shortest_watchdog_((controller.find("device") ? kDirectWatchdogPeriods : kWatchdogPeriods) *
@@ -222,7 +224,7 @@ class IoReader {
       value.refuse("a PROFINET station cannot be behind a field: make it a [[controller.device]]");
     if (const auto own = table.find("own_watchdog"))
       own->refuse("a station is told its timeout, which follows from 'watchdog': leave this out");
-    io_.devices.push_back(read_profinet(value, owner_, coupler));
+    io_.devices.push_back(read_profinet(value, owner_, gsdml_files_, coupler));
     io_.devices.back().coupler = io_.couplers.size();
   }
 
@@ -276,6 +278,7 @@ class IoReader {
 
   const Controller& owner_;
   const EdsFiles& eds_files_;
+  const GsdmlFiles& gsdml_files_;
   Level rules_;
   Duration period_;
   Duration shortest_watchdog_;
@@ -291,8 +294,8 @@ class IoReader {
 }  // namespace
 
 void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
-             AddressBook& addresses) {
-  IoReader reader(table, controller, eds_files);
+             const GsdmlFiles& gsdml_files, AddressBook& addresses) {
+  IoReader reader(table, controller, eds_files, gsdml_files);
   for (const Value& segment : table.list("segment")) reader.read_segment(segment, addresses);
   for (const Value& device : table.list("device")) reader.read_device(device, addresses);
   std::move(reader).finish(controller);

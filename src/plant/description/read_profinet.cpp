@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/station_name.hpp"
+#include "plant/description/forbid.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -159,19 +160,30 @@ std::uint64_t read_mac(const Value& value) {
 
 }  // namespace
 
-DeviceMap read_profinet(const Value& value, const Controller& controller, CouplerMap& coupler) {
+DeviceMap read_profinet(const Value& value, const Controller& controller, const GsdmlFiles& files,
+                        CouplerMap& coupler) {
   value.require_rules(controller.dialect.rules, Level::k0_8);
-  const Table table = value.table({"station", "address", "cycle", "controller_mac", "vendor_id",
-                                   "device_id", "instance", "submodules"});
+  const Table table =
+      value.table({"station", "address", "cycle", "controller_mac", "vendor_id", "device_id",
+                   "instance", "submodules", "gsdml", "access_point", "modules"});
   const Value name = table.require("station");
   if (!is_station_name(name.text())) name.expected(kStationNameRule);
   ProfinetStation station{.name = name.text(), .controller_mac = kMacPrefix | controller.id};
   if (const auto mac = table.find("controller_mac")) station.controller_mac = read_mac(*mac);
-  read_as_stated(table, station);
+  Duration least = milliseconds(1);
+  if (table.find("gsdml")) {
+    forbid(table, {"vendor_id", "device_id", "instance", "submodules"},
+           "comes from the GSDML file: leave it out, and name the 'modules'");
+    least = read_from_gsdml(*value.node().as_table(), files, station);
+  } else {
+    forbid(table, {"access_point", "modules"}, "needs a 'gsdml' file");
+    read_as_stated(table, station);
+  }
   lay_out(value, station, coupler);
-  read_times(value, table, controller.period, coupler.watchdog, milliseconds(1), station);
+  read_times(value, table, controller.period, coupler.watchdog, least, station);
+  const Duration cycle = station.cycle;
   return {.address = read_address(table.require("address")),
-          .poll = station.cycle,
+          .poll = cycle,
           .profinet = std::move(station)};
 }
 

@@ -305,6 +305,28 @@ class StoppedTest(TwoFoldersCase):
             self.assertEqual((self.ben / "valves.eds").read_bytes(), comment + sheet)
         self.assertNotIn("eds_file", (self.ben / "plant.toml").read_text())
 
+    def test_a_pull_brings_an_excerpt_of_a_gsdml_file_and_spares_the_whole_one(self):
+        whole = (pathlib.Path(__file__).parents[2] / "plant/mock_station.xml").read_bytes()
+        (self.anna / "io.xml").write_bytes(whole)
+        self.put(self.anna / "belt.st", PROGRAM)
+        with open(self.plant, "a") as text:
+            text.write('[[controller]]\nname = "belt"\nperiod = "50ms"\nprogram = "belt.st"\n'
+                       '[[controller.device]]\n[controller.device.profinet]\nstation = "io"\n'
+                       f'address = "{own_network(self.folder)}50"\ngsdml = "io.xml"\n'
+                       'access_point = "Head"\nmodules = ["DI16", "DO8"]\n')
+        self.deploy(self.anna)
+        self.pull(self.ben)
+        self.assertNotIn("AI2", (self.ben / "io.xml").read_text())
+        self.assert_up_to_date(self.ben)
+        self.edit(self.ben / "plant.toml", '"DI16", "DO8"', '"DO8"')
+        self.deploy(self.ben)
+        self.pull(self.anna)
+        self.assertEqual((self.anna / "io.xml").read_bytes(), whole)
+        self.edit(self.plant, '"DO8"', '"DO8", "AI2"')
+        self.deploy(self.anna)
+        self.pull(self.ben)
+        self.assert_up_to_date(self.ben)
+
     def test_a_rollback_from_elsewhere_is_not_undone(self):
         self.deploy(self.ben, "--rollback")
         self.assert_up_to_date(self.ben)
