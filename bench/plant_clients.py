@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times SCADA's traffic at a plant's size, calm and while hosts die, and checks every value.
+"""Times SCADA's traffic at a plant's size, calm and in deaths or deploys, and checks every value.
 
 Each value is its controller's clock at its last change, so a delay runs from that scan to the
 client. A tenth of the tags change each second, and all those of a few hot controllers in each scan.
@@ -33,11 +33,11 @@ NET = "127.0.78."
 PERIOD_MS, CALM_MS = 100, 10_000
 SECONDS_OF_A_DEATH = 5
 PROGRAM = """PROGRAM Main
-VAR Measured : ARRAY[0..{last}] OF DINT; Place : DINT; Scans : DINT; Now : DINT; END_VAR
+VAR {array} : ARRAY[0..{last}] OF DINT; Place : DINT; Scans : DINT; Now : DINT; END_VAR
 VAR RETAIN Setpoint : DINT; END_VAR
     Scans := Scans + 1;
     Now := TIME_TO_DINT(TIME());
-    FOR Place := Scans MOD {step} TO {last} BY {step} DO Measured[Place] := Now; END_FOR;
+    FOR Place := Scans MOD {step} TO {last} BY {step} DO {array}[Place] := Now; END_FOR;
 END_PROGRAM
 """
 
@@ -53,13 +53,14 @@ class Change(NamedTuple):
 def write_plant(folder: Path, options: argparse.Namespace) -> list[str]:
     size = options.tags // options.controllers
     for name, step in (("hot", 1), ("calm", CALM_MS // PERIOD_MS)):
-        (folder / f"{name}.st").write_text(PROGRAM.format(last=size - 1, step=step))
+        text = PROGRAM.format(array=options.array, last=size - 1, step=step)
+        (folder / f"{name}.st").write_text(text)
     tables = [f'[[host]]\nname = "h{n}"\naddress = "{NET}{n + 10}:4100"\nrack = "r{n % 3}"'
               for n in range(options.hosts)]
     tables += [f'[[controller]]\nname = "line{n:03}-filler"\nperiod = "{PERIOD_MS}ms"\n'
                f'program = "{"hot" if n < options.hot else "calm"}.st"'
                for n in range(options.controllers)]
-    patterns = [f"*.Measured[{place}]" for place in range(size)]
+    patterns = [f"*.{options.array}[{place}]" for place in range(size)]
     if options.client == "mqtt":
         tables += [f'[mqtt]\nbroker = "mqtt://{NET}2"\ngroup = "bench"',
                    f"[[expose]]\ntag = {json.dumps(patterns)}"]
@@ -188,6 +189,15 @@ def victim_of(site: Site, client: str, dead: list[int]) -> int:
     return random.choice([n for n in range(1, len(site.processes)) if n not in dead])
 
 
+def deploy_a_period(site: Site, number: int) -> None:
+    """The last controller's, so no tag changes."""
+    before, key, rest = site.file.read_text().rpartition('period = "')
+    site.file.write_text(f"{before}{key}{PERIOD_MS + 1 + number}{rest.lstrip('0123456789')}")
+    began = time.time()
+    site.command("deploy")
+    print(f"A deploy took {time.time() - began:.1f} s", flush=True)
+
+
 def measure(site: Site, patterns: list[str], options: argparse.Namespace) -> None:
     with contextlib.ExitStack() as stack:
         listen = subscriber(site, patterns, options.client)
@@ -204,6 +214,9 @@ def measure(site: Site, patterns: list[str], options: argparse.Namespace) -> Non
         time.sleep(options.seconds / 2)
         cores = sorted((after[0] - first[0]) / (time.time() - began)
                        for first, after in zip(before, use_of(site)))
+        for number in range(options.deploys):
+            deploy_a_period(site, number)
+            time.sleep(SECONDS_OF_A_DEATH)
         deaths: list[float] = []
         dead: list[int] = []
         for _ in range(options.kills):
@@ -234,8 +247,9 @@ def main() -> None:
         description=__doc__, epilog="Times are the median, 99th percentile and last, in ms.")
     parser.add_argument("client", choices=("http", "command", "mqtt"))
     for name, default in dict(tags=200_000, controllers=500, hosts=30, hot=5, seconds=40, kills=2,
-                              callers=8).items():
+                              callers=8, deploys=0).items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--array", default="Measured", help="the tags' name")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, contextlib.ExitStack() as stack:
         folder = Path(scratch)

@@ -41,6 +41,7 @@ Sampler::Sampler(host::Host& host, PlantSource plant, Order order, Share& share,
 }
 
 std::optional<Line> Sampler::step() {
+  follow_plant();
   const Instant now = os::now();
   Line line;
   for (std::uint32_t item = 0; item < watches_.size(); ++item) collect(item, line, now);
@@ -53,23 +54,39 @@ std::optional<Line> Sampler::step() {
     const Duration nap = std::clamp(watch.period / 2, kShortestNap, kLongestNap);
     due_ = std::min(due_, watch.call ? now + nap : std::max(watch.due, now + kShortestNap));
   }
-  if (tells_map_ && !line.samples.empty()) line.map = map();
+  if (tells_map_ && !line.samples.empty()) line.map = map_;
   line.clock = os::now() - began_;
   return speaks ? std::optional(std::move(line)) : std::nullopt;
 }
 
-MapEdition Sampler::map() {
-  const std::uint64_t revision = host_.standing().own();
-  if (const std::shared_ptr<const plant::Plant> plant = plant_(); plant != mapped_.lock()) {
-    mapped_ = plant;
-    map_digest_ = map_of(plant->scada);
+void Sampler::follow_plant() {
+  // In this order, the plant is no older than the number.
+  map_.revision = host_.standing().own();
+  const std::shared_ptr<const plant::Plant> plant = plant_();
+  if (plant == followed_.lock()) return;
+  followed_ = plant;
+  if (tells_map_) map_.digest = map_of(plant->scada);
+  for (Watch& watch : watches_) {
+    if (!watch.selection) continue;
+    const auto described =
+        std::ranges::find(plant->controllers, watch.controller, &plant::Controller::id);
+    if (described != plant->controllers.end() && watch.selection->fits(described->io)) {
+      watch.period = described->period;
+    } else {
+      watch.call.reset();
+      watch.selection.reset();
+    }
   }
-  return {revision, map_digest_};
 }
 
 void Sampler::collect(std::uint32_t item, Line& line, Instant now) {
   Watch& watch = watches_[item];
-  if (!watch.call || !watch.call->released()) return;
+  if (!watch.call) return;
+  if (!watch.call->released()) {
+    // A seat that is taken away answers no more, and the controller may come back.
+    if (now > watch.call->given_up_at()) watch.call.reset();
+    return;
+  }
   const std::shared_ptr<host::Call> call = std::move(watch.call);
   if (call->outcome() != replica::Outcome::done) {
     watch.due = std::min(watch.due, now + kShortestInterval);

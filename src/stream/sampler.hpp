@@ -32,7 +32,7 @@ class Sampler {
   };
 
   void collect(std::uint32_t item, Line& line, Instant now);
-  MapEdition map();
+  void follow_plant();
   void ask_for_those_due(Instant now);
   /// False if the host cannot name the program that the seat has.
   bool select(std::uint32_t item, std::uint64_t edition);
@@ -44,9 +44,9 @@ class Sampler {
   Share& share_;
   Instant began_;
   bool tells_map_;
-  /// That of `map_digest_`.
-  std::weak_ptr<const plant::Plant> mapped_;
-  std::uint64_t map_digest_ = 0;
+  /// That of `map_` and of the watches.
+  std::weak_ptr<const plant::Plant> followed_;
+  MapEdition map_;
   std::vector<Watch> watches_;
   Instant due_;
   Instant heartbeat_at_;

@@ -34,15 +34,21 @@ Selection::Selection(plant::Loaded loaded, const IoMap& io, std::span<const std:
     : loaded_(std::move(loaded)),
       edition_(host::edition_of(loaded_).id),
       names_(names),
+      inputs_(inputs_of(io)),
       share_(share) {
   chosen_.reserve(names.size());
+}
+
+Selection::Inputs Selection::inputs_of(const IoMap& io) const {
+  Inputs inputs;
   for (const std::size_t number : Bits(io.driven_by(loaded_.rewired))) {
     const Region own = io.couplers[number].inputs;
     const Region all = loaded_.program->inputs();
     if (own.offset >= all.size) continue;
-    inputs_.emplace_back(
+    inputs.emplace_back(
         number, Region{all.offset + own.offset, std::min(own.size, all.size - own.offset)});
   }
+  return inputs;
 }
 
 bool Selection::look_up(Instant until) {

@@ -22,6 +22,8 @@ class Selection {
 
   [[nodiscard]] std::uint64_t edition() const { return edition_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  /// Whether its couplers' inputs are still in these places. A rebuild may keep the edition.
+  [[nodiscard]] bool fits(const IoMap& io) const { return inputs_of(io) == inputs_; }
   /// Whether a new one would have a value that this had no room for.
   [[nodiscard]] bool could_grow() const { return lacks_ && share_.could_grow_by(*lacks_); }
 
@@ -54,6 +56,10 @@ class Selection {
     Quality quality = Quality::stale;
   };
 
+  /// By number, where each coupler that the program drives has its inputs in the image.
+  using Inputs = std::vector<std::pair<std::size_t, Region>>;
+
+  [[nodiscard]] Inputs inputs_of(const IoMap& io) const;
   void choose(const std::string& name);
   static std::vector<Place> places_of(const st::Tag& tag);
   void lay_out();
@@ -63,8 +69,7 @@ class Selection {
   plant::Loaded loaded_;
   std::uint64_t edition_;
   std::span<const std::string> names_;
-  /// By number, where each coupler that the program drives has its inputs in the image.
-  std::vector<std::pair<std::size_t, Region>> inputs_;
+  Inputs inputs_;
   Share& share_;
   std::size_t weight_ = 0;
   /// The least weight that found no room.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <list>
 #include <unordered_map>
 #include <utility>
 
@@ -28,6 +29,8 @@ constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kLongestSilence = 6 * kHeartbeat;
 /// On the slowest link that a client is expected to have.
 constexpr Duration kTimePerNameByte = 200us;
+/// What a host that is short of CPU takes to read names, look them up and send their values.
+constexpr Duration kWorkPerNameByte = 2us;
 /// A stream whose lines come later than this is opened anew, once it is so old. That drops what
 /// has queued up behind a stall, and keeps two clocks from drifting apart.
 constexpr Duration kLongestLag = 300ms;
@@ -48,8 +51,8 @@ class Subscription::Merger {
         interval_(interval),
         whom_(whom) {
     follow(source_());
-    for (const Leg& leg : legs_) {
-      if (leg.order.size() <= plant::kMaxTagListBytes) continue;
+    for (const Peer& peer : peers_) {
+      if (peer.legs.empty() || peer.legs.front().order.size() <= plant::kMaxTagListBytes) continue;
       throw InputError(fmt::format("the names of one host's tags may take {} MB",
                                    plant::kMaxTagListBytes >> 20));
     }
@@ -58,11 +61,15 @@ class Subscription::Merger {
 
   std::vector<std::uint32_t> next(Instant until) {
     if (auto plant = source_(); plant != plant_) follow(std::move(plant));
-    for (std::size_t host = 0; host < legs_.size(); ++host) tend(host);
+    for (std::size_t host = 0; host < peers_.size(); ++host) tend(host);
     has_news_ = false;
     std::optional<client::Fetched> ended = fetcher.wait(std::min(until, os::now() + kLookEvery));
-    for (std::size_t host = 0; host < legs_.size(); ++host) read(host);
-    if (ended) close(ended->key, refusal_in(*ended));
+    for (Peer& peer : peers_) {
+      for (Leg& leg : peer.legs) {
+        read(peer, leg);
+        if (ended && ended->key == leg.source) close(peer, leg, refusal_in(*ended));
+      }
+    }
     if (ended && ended->status == kUnauthorized) {
       denial = refusal_in(*ended);
       renew_credentials();
@@ -73,14 +80,14 @@ class Subscription::Merger {
 
   [[nodiscard]] std::string refusal() const {
     const auto found =
-        std::ranges::find_if(legs_, [](const Leg& leg) { return !leg.refusal.empty(); });
-    return found == legs_.end() ? "" : found->refusal;
+        std::ranges::find_if(peers_, [](const Peer& peer) { return !peer.refusal.empty(); });
+    return found == peers_.end() ? "" : found->name + ": " + found->refusal;
   }
 
   [[nodiscard]] MapEdition newest_map() const {
     MapEdition newest;
-    for (const Leg& leg : legs_) {
-      if (leg.map.revision > newest.revision) newest = leg.map;
+    for (const Peer& peer : peers_) {
+      if (peer.map.revision > newest.revision) newest = peer.map;
     }
     return newest;
   }
@@ -91,60 +98,115 @@ class Subscription::Merger {
   std::string denial;
 
  private:
-  /// The stream from one host.
+  /// A stream from one host.
   struct Leg {
-    Address address;
-    std::string order;
-    /// For each item of the order.
+    /// For each item of the order, rising.
     std::vector<std::uint32_t> groups;
-    /// 0 while it is closed.
+    std::string order;
+    /// 0 while it is closed. Otherwise also the key of its request.
     Board::Source source = 0;
     /// The host's clock for it began no earlier than this.
     Instant opened;
     Instant heard;
-    Instant retry_at;
     /// Until then, its lines may lag.
     Instant excused_until;
     /// Of its lines so far. So much is from the opening, and not from a backlog.
     std::optional<Duration> least_lag;
-    /// The latest first line of a stream came late.
-    bool began_late = false;
+    /// Since when its lines have lagged.
+    std::optional<Instant> late_since;
     std::string unread;
     /// So much of `unread` has no line break.
     std::size_t searched = 0;
+
+    [[nodiscard]] bool has_failed() const { return source == 0 && opened != Instant(); }
+    /// What opening it anew may take a busy host. For a short list that is nothing.
+    [[nodiscard]] Duration cost() const {
+      return std::min<Duration>(
+          std::chrono::floor<std::chrono::seconds>(kWorkPerNameByte * std::ssize(order)),
+          client::kBodyTimeout);
+    }
+  };
+
+  struct Peer {
+    std::string name;
+    Address address;
+    /// The groups whose controllers have a seat there, rising.
+    std::vector<std::uint32_t> wanted;
+    /// The first stays while it is open, even if some of its controllers leave. A second has those
+    /// that have come since, so that they do not interrupt the others.
+    std::list<Leg> legs;
+    Instant retry_at;
+    /// The latest first line of a stream came late.
+    bool began_late = false;
     std::string refusal;
     MapEdition map;
   };
 
   void follow(std::shared_ptr<const plant::Plant> plant) {
     plant_ = std::move(plant);
-    std::unordered_map<std::string_view, const plant::Controller*> controllers;
-    for (const plant::Controller& each : plant_->controllers) controllers[each.name] = &each;
-    std::vector<Leg> legs(plant_->hosts.size());
-    for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
-      const Board::Group& group = board.groups()[index];
-      const plant::Controller* controller = controllers[group.controller];
-      if (controller == nullptr) continue;
-      board.set_life(index, 2 * interval_ + 3 * controller->period + kGrace);
-      Order::Item item{group.controller};
-      for (const std::uint32_t tag : group.tags) item.tags.push_back(tags[tag].tag);
-      const std::string text = encode(item);
-      for (const std::uint32_t host : controller->seats) {
-        (legs[host].order += legs[host].groups.empty() ? "" : ",") += text;
-        legs[host].groups.push_back(index);
+    std::unordered_map<std::string_view, std::size_t> hosts;
+    std::vector<Peer> peers;
+    peers.reserve(plant_->hosts.size());
+    for (const plant::Host& host : plant_->hosts) {
+      hosts[host.name] = peers.size();
+      peers.push_back({.name = host.name, .address = host.address});
+    }
+    for (Peer& former : peers_) {
+      const auto host = hosts.find(former.name);
+      if (host != hosts.end() && peers[host->second].address == former.address) {
+        (peers[host->second] = std::move(former)).wanted.clear();
+      } else {
+        keep_legs(former, 0);
       }
     }
-    for (std::size_t host = 0; host < legs.size(); ++host) {
-      legs[host].address = plant_->hosts[host].address;
-      legs[host].order = encode_order(interval_, legs[host].order);
+    peers_ = std::move(peers);
+
+    std::unordered_map<std::string_view, const plant::Controller*> controllers;
+    for (const plant::Controller& each : plant_->controllers) controllers[each.name] = &each;
+    for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
+      const plant::Controller* controller = controllers[board.groups()[index].controller];
+      if (controller == nullptr) continue;
+      board.set_life(index, 2 * interval_ + 3 * controller->period + kGrace);
+      for (const std::uint32_t host : controller->seats) peers_[host].wanted.push_back(index);
     }
-    // A client reads the plant again while it is stale, as when its first sample is on a slow link.
-    const auto is_alike = [](const Leg& one, const Leg& other) {
-      return one.address == other.address && one.order == other.order;
-    };
-    if (whom_ == For::client && std::ranges::equal(legs, legs_, is_alike)) return;
-    for (std::size_t host = 0; host < legs_.size(); ++host) fetcher.cancel(host);
-    legs_ = std::move(legs);
+    Items items(board.groups().size());
+    for (Peer& peer : peers_) plan_legs(peer, items);
+  }
+
+  /// By group, its part of an order, once that has been needed.
+  using Items = std::vector<std::string>;
+
+  void plan_legs(Peer& peer, Items& items) {
+    if (peer.wanted.empty()) {
+      peer.refusal.clear();
+      return keep_legs(peer, 0);
+    }
+    if (peer.legs.size() == 1 && peer.legs.front().groups == peer.wanted) return;
+    if (std::ranges::any_of(peer.legs, &Leg::has_failed)) keep_legs(peer, 0);
+    std::vector<std::uint32_t> lacking = peer.wanted;
+    if (!peer.legs.empty()) {
+      const std::vector<std::uint32_t>& first = peer.legs.front().groups;
+      std::erase_if(lacking, [&](auto group) { return std::ranges::binary_search(first, group); });
+      if (std::ranges::includes(peer.legs.back().groups, lacking)) return;
+      keep_legs(peer, 1);
+    }
+    std::string list;
+    for (const std::uint32_t index : lacking) {
+      if (items[index].empty()) items[index] = item_of(board.groups()[index]);
+      (list += list.empty() ? "" : ",") += items[index];
+    }
+    peer.legs.push_back({.groups = std::move(lacking), .order = encode_order(interval_, list)});
+    peer.retry_at = std::min(peer.retry_at, os::now());
+  }
+
+  [[nodiscard]] std::string item_of(const Board::Group& group) const {
+    Order::Item item{group.controller};
+    for (const std::uint32_t tag : group.tags) item.tags.push_back(tags[tag].tag);
+    return encode(item);
+  }
+
+  void keep_legs(Peer& peer, std::size_t count) {
+    for (; peer.legs.size() > count; peer.legs.pop_back()) fetcher.cancel(peer.legs.back().source);
   }
 
   void read_credentials() {
@@ -161,15 +223,32 @@ class Subscription::Merger {
   }
 
   void tend(std::size_t host) {
-    Leg& leg = legs_[host];
+    Peer& peer = peers_[host];
     const Instant now = os::now();
-    // A host says nothing until it has all the names.
-    const Duration for_names =
-        leg.heard != leg.opened || whom_ == For::host
-            ? 0s
-            : std::min(kTimePerNameByte * std::ssize(leg.order), client::kBodyTimeout);
-    if (leg.source != 0 && now - leg.heard > kLongestSilence + for_names) close(host);
-    if (leg.source != 0 || leg.groups.empty() || now < leg.retry_at) return;
+    for (Leg& leg : peer.legs) {
+      if (leg.source != 0 && now - leg.heard > kLongestSilence + time_for_names(leg))
+        close(peer, leg);
+    }
+    if (now < peer.retry_at || std::ranges::all_of(peer.legs, &Leg::source)) return;
+    // A host may have no place for a second stream, so after any failure there is one again.
+    if (std::ranges::any_of(peer.legs, &Leg::has_failed)) {
+      Items items(board.groups().size());
+      plan_legs(peer, items);
+    }
+    peer.retry_at = now + kRetryAfter;
+    for (Leg& leg : peer.legs) {
+      if (leg.source == 0) open(host, leg);
+    }
+  }
+
+  /// A host says nothing until it has all the names.
+  [[nodiscard]] Duration time_for_names(const Leg& leg) const {
+    if (leg.heard != leg.opened) return 0s;
+    if (whom_ == For::host) return leg.cost();
+    return std::min(kTimePerNameByte * std::ssize(leg.order), client::kBodyTimeout);
+  }
+
+  void open(std::size_t host, Leg& leg) {
     client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, kSamplesPath);
     if (whom_ == For::host) fetch.url += fmt::format("?for={}", kForHost);
     fetch.method = "POST";
@@ -182,44 +261,53 @@ class Subscription::Merger {
       return true;
     };
     leg.source = ++last_source_;
-    leg.opened = leg.heard = now;
-    leg.retry_at = now + kRetryAfter;
-    leg.excused_until = now + kShortestLife;
+    leg.opened = leg.heard = os::now();
+    leg.excused_until = leg.opened + kShortestLife;
     leg.least_lag.reset();
-    fetcher.start(host, std::move(fetch));
+    leg.late_since.reset();
+    fetcher.start(leg.source, std::move(fetch));
   }
 
-  void read(std::size_t host) {
-    Leg& leg = legs_[host];
+  void read(Peer& peer, Leg& leg) {
     if (leg.unread.size() == leg.searched) return;
     leg.heard = os::now();
     std::size_t start = 0;
-    Duration lag{};
+    std::optional<Duration> last_lag;
     try {
       for (std::size_t end = leg.unread.find('\n', leg.searched); end != std::string::npos;
            end = leg.unread.find('\n', start)) {
         Line line = decode_line(std::string_view(leg.unread).substr(start, end - start));
         start = end + 1;
-        leg.map = line.map.value_or(leg.map);
-        lag = leg.heard - leg.opened - line.clock;
+        peer.map = line.map.value_or(peer.map);
+        const Duration lag = last_lag.emplace(leg.heard - leg.opened - line.clock);
         // It was opened while its host was frozen, so all its samples would seem old. If the next
         // is as late, the host is just far away.
-        if (!leg.least_lag && !std::exchange(leg.began_late, lag > kLongestLag) && leg.began_late)
-          return close(host);
+        if (!leg.least_lag && !std::exchange(peer.began_late, lag > kLongestLag) && peer.began_late)
+          return close(peer, leg);
         const Duration least_lag = std::min(lag, leg.least_lag.value_or(lag));
         leg.least_lag = least_lag;
         // On a slow link, a new stream would only be as late with its own whole sample.
         if (std::ranges::any_of(line.samples, &Sample::whole))
           leg.excused_until = std::max(leg.excused_until, leg.heard + 4 * (lag - least_lag));
-        if (!take(leg, std::move(line))) return close(host);
+        if (!take(leg, std::move(line))) return close(peer, leg);
       }
     } catch (const InputError& error) {
-      return close(host, error.what());
+      return close(peer, leg, error.what());
     }
     leg.unread.erase(0, start);
     leg.searched = leg.unread.size();
-    leg.refusal.clear();
-    if ((lag > kLongestLag || lag < 0s) && leg.heard > leg.excused_until) close(host);
+    peer.refusal.clear();
+    if (last_lag && is_better_opened_anew(leg, *last_lag)) close(peer, leg);
+  }
+
+  /// A backlog gets as long to drain as a new stream would take.
+  static bool is_better_opened_anew(Leg& leg, Duration lag) {
+    if (lag >= 0s && lag <= kLongestLag) {
+      leg.late_since.reset();
+      return false;
+    }
+    leg.late_since = leg.late_since.value_or(leg.heard);
+    return leg.heard > leg.excused_until && (lag < 0s || leg.heard >= *leg.late_since + leg.cost());
   }
 
   bool take(const Leg& leg, Line line) {
@@ -231,9 +319,8 @@ class Subscription::Merger {
     });
   }
 
-  void close(std::size_t host, std::string refusal = {}) {
-    fetcher.cancel(host);
-    Leg& leg = legs_[host];
+  void close(Peer& peer, Leg& leg, std::string refusal = {}) {
+    fetcher.cancel(leg.source);
     if (refusal.empty() && leg.heard == leg.opened && leg.order.size() > client::kMaxHeadBytes &&
         os::now() - leg.opened >= client::kBodyTimeout) {
       refusal = fmt::format(
@@ -243,7 +330,7 @@ class Subscription::Merger {
     leg.source = 0;
     leg.unread.clear();
     leg.searched = 0;
-    leg.refusal = refusal.empty() ? "" : plant_->hosts[host].name + ": " + refusal;
+    peer.refusal = std::move(refusal);
   }
 
   static std::string refusal_in(const client::Fetched& ended) {
@@ -259,7 +346,7 @@ class Subscription::Merger {
   std::shared_ptr<const plant::Plant> plant_;
   client::Credentials credentials_;
   /// By host.
-  std::vector<Leg> legs_;
+  std::vector<Peer> peers_;
   Board::Source last_source_ = 0;
   bool has_news_ = false;
 };
