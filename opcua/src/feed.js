@@ -12,6 +12,17 @@ const TURN_IS_OVER = new Error("the next survey waits");
 const RETRY_MS = 100;
 export const PATIENCE_MS = 10000;
 const SILENT = new Error("the host is silent");
+const NAME_BYTES_PER_SECOND = 500000;
+
+/**
+ * How long a host that is short of CPU takes to begin a stream. For a short list that is no time.
+ * @param {unknown[]} names
+ */
+function msToOpen(names) {
+  let bytes = 0;
+  for (const name of names) bytes += String(name).length + 1;
+  return 1000 * Math.floor(bytes / NAME_BYTES_PER_SECOND);
+}
 
 /** @typedef {import("./tags.js").Controller} Controller */
 /** @typedef {import("./tags.js").Scan} Scan */
@@ -38,6 +49,8 @@ export class Feed {
     /** @type {Set<Controller>} Those that the present stream has told of. */
     this.covered = new Set();
     this.heardAt = 0;
+    /** @type {number | undefined} Since when the present stream has had stale controllers. */
+    this.lackingSince = undefined;
     /** The scans that confirmed writes have entered. */
     this.written = new Arrears();
     /** @type {Promise<unknown>} The end of the last survey that was asked for. */
@@ -80,6 +93,7 @@ export class Feed {
       }
       this.expire();
       this.covered.clear();
+      this.lackingSince = undefined;
     }
   }
 
@@ -109,13 +123,25 @@ export class Feed {
     const { signal } = stream;
     const path = `/v1/changes?scans=1&interval=${this.intervalMs}ms`;
     const call = { method: "POST", path, body: names.join("\n"), token: this.token(), signal };
-    const silence = setTimeout(() => stream.abort(SILENT), SILENCE_MS);
+    /** @type {NodeJS.Timeout | undefined} */
+    let silence;
+    /** @param {number} ms */
+    const expectWithin = (ms) => {
+      clearTimeout(silence);
+      // If this process was busy, the host's lines are still to be read.
+      const timer = setTimeout(
+        () => setImmediate(() => timer === silence && stream.abort(SILENT)),
+        ms,
+      );
+      silence = timer;
+    };
+    expectWithin(SILENCE_MS + msToOpen(names));
     try {
       const response = await this.hosts.open(host, call);
       if (response.statusCode !== 200) throw new Error(JSON.parse(await text(response)).message);
       let rest = "";
       for await (const piece of response.setEncoding("utf8")) {
-        silence.refresh();
+        expectWithin(SILENCE_MS);
         const lines = piece.split("\n");
         lines[0] = rest + lines[0];
         rest = lines.pop();
@@ -127,6 +153,7 @@ export class Feed {
       throw new Error("the host has ended it");
     } finally {
       clearTimeout(silence);
+      silence = undefined;
     }
   }
 
@@ -168,7 +195,11 @@ export class Feed {
   async moveIfBetter(host) {
     const all = [...this.tags.controllers.values()];
     const isInUse = this.hosts.address(host) === this.hosts.address(this.hosts.preferred);
-    if (isInUse || ![...this.covered].some((each) => !each.scan)) return;
+    const lacksAny = [...this.covered].some((each) => !each.scan);
+    this.lackingSince = lacksAny ? (this.lackingSince ?? performance.now()) : undefined;
+    if (isInUse || this.lackingSince === undefined) return;
+    // A move costs all values for a while, and the stream may only be beginning.
+    if (performance.now() - this.lackingSince < msToOpen([...this.tags.byName.keys()])) return;
     let heard = 0;
     for await (const [, scan] of this.scansAt(host, all)) heard += scan ? 1 : 0;
     if (heard > this.tags.heard().length) this.moveTo(host);

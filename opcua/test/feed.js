@@ -49,6 +49,40 @@ test("it moves only to a host that hears more controllers", async () => {
   assert.equal(hosts.preferred, 2);
 });
 
+test("a long list of names is not moved as soon as a controller is stale", async () => {
+  const cutOff = [lineOf("a", 1), lineOf("b", 0, "stale")];
+  const { feed, hosts } = feedWith(cutOff, [lineOf("a", 1), lineOf("b", 1)]);
+  feed.tags.expose(
+    ["a", "b"].flatMap((controller) =>
+      ["Count", "x".repeat(8e6)].map((tag) => ({ controller, tag })),
+    ),
+  );
+  for (const line of cutOff) feed.take(line);
+  await feed.moveIfBetter(1);
+  assert.equal(hosts.preferred, 0);
+  feed.lackingSince -= FOREVER_MS;
+  await feed.moveIfBetter(1);
+  assert.equal(hosts.preferred, 1);
+});
+
+test("a host has longer for its first line if the list is long", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const { feed, hosts } = feedWith([]);
+  hosts.open = () => new Promise(() => {});
+  const streams = ["a.Count", "x".repeat(8e6)].map((name) => {
+    const stream = new AbortController();
+    feed.lines(0, [name], stream).next();
+    return stream;
+  });
+  const givenUpAfter = async (ms) => {
+    context.mock.timers.tick(ms);
+    await turn();
+    return streams.map((each) => each.signal.aborted);
+  };
+  assert.deepEqual(await givenUpAfter(5000), [true, false]);
+  assert.deepEqual(await givenUpAfter(FOREVER_MS), [true, true]);
+});
+
 test("a new session waits for the scan that the plant has reached", async () => {
   const { feed, a } = feedWith(undefined, [lineOf("a", 7)]);
   const arrears = new Arrears();

@@ -11,7 +11,7 @@ namespace vplc::api {
 namespace {
 
 /// With a `writer`, a tag is writable only if that one may write it.
-std::string json_of(const std::vector<plant::Exposed>& tags, const client::Grant* writer) {
+std::string json_of(const plant::ExposedTags& tags, const client::Grant* writer) {
   std::string out;
   for (const plant::Exposed& each : tags) {
     if (!out.empty()) out += ',';

@@ -57,11 +57,27 @@ std::uint32_t Plant::field_index(std::string_view field_name) const {
 }
 
 std::uint32_t Plant::controller_index(std::string_view controller_name) const {
-  return index_of(controllers, controller_name, "controller");
+  const Controller* const found = find_controller(controller_id(controller_name));
+  return found != nullptr && found->name == controller_name
+             ? found - controllers.data()
+             : index_of(controllers, controller_name, "controller");
+}
+
+const Controller* Plant::find_controller(std::uint32_t id) const {
+  // A deploy goes through one plant's controllers, and looks up each in another.
+  thread_local std::size_t last_place = 0;
+  const auto middle = controllers.begin() + std::ptrdiff_t(std::min(last_place, controllers.size()));
+  auto found = std::ranges::find(middle, controllers.end(), id, &Controller::id);
+  if (found == controllers.end()) {
+    found = std::ranges::find(controllers.begin(), middle, id, &Controller::id);
+    if (found == middle) return nullptr;
+  }
+  last_place = found - controllers.begin();
+  return &*found;
 }
 
 bool Plant::has_controller(std::uint32_t id) const {
-  return std::ranges::count(controllers, id, &Controller::id) > 0 ||
+  return find_controller(id) != nullptr ||
          std::ranges::binary_search(ids_left_out, id);
 }
 

@@ -248,6 +248,8 @@ struct Plant {
   [[nodiscard]] std::uint32_t host_index(std::string_view host_name) const;
   [[nodiscard]] std::uint32_t field_index(std::string_view field_name) const;
   [[nodiscard]] std::uint32_t controller_index(std::string_view controller_name) const;
+  /// Null if there is none. This and `controller_index` are quick for one controller after another.
+  [[nodiscard]] const Controller* find_controller(std::uint32_t id) const;
   /// One that is left out counts too.
   [[nodiscard]] bool has_controller(std::uint32_t id) const;
   /// The index of every controller, in order.

@@ -41,10 +41,10 @@ Sampler::Sampler(host::Host& host, PlantSource plant, Order order, Share& share,
 }
 
 std::optional<Line> Sampler::step() {
-  follow_plant();
   const Instant now = os::now();
   Line line;
   for (std::uint32_t item = 0; item < watches_.size(); ++item) collect(item, line, now);
+  follow_plant();
   ask_for_those_due(now);
 
   const bool speaks = !line.samples.empty() || now >= heartbeat_at_;
@@ -68,9 +68,8 @@ void Sampler::follow_plant() {
   if (tells_map_) map_.digest = map_of(plant->scada);
   for (Watch& watch : watches_) {
     if (!watch.selection) continue;
-    const auto described =
-        std::ranges::find(plant->controllers, watch.controller, &plant::Controller::id);
-    if (described != plant->controllers.end() && watch.selection->fits(described->io)) {
+    const plant::Controller* const described = plant->find_controller(watch.controller);
+    if (described != nullptr && watch.selection->fits(described->io)) {
       watch.period = described->period;
     } else {
       watch.call.reset();
@@ -137,9 +136,8 @@ bool Sampler::select(std::uint32_t item, std::uint64_t edition) {
     return true;
   const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(watch.controller);
   const std::shared_ptr<const plant::Plant> plant = plant_();
-  const auto described =
-      std::ranges::find(plant->controllers, watch.controller, &plant::Controller::id);
-  if (!loaded || described == plant->controllers.end()) return false;
+  const plant::Controller* const described = plant->find_controller(watch.controller);
+  if (!loaded || described == nullptr) return false;
   watch.period = described->period;
   watch.selection.emplace(*loaded, described->io, order_.items[item].tags, share_);
   return true;

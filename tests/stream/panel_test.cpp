@@ -13,16 +13,19 @@ constexpr Instant kStart(1h);
 
 TEST(PanelWriteBesideADeploy, IsRefusedOnlyIfItsTagsAreExposedInAnotherWay) {
   plant::Plant plant;
-  plant.scada.tags = {{.name = {"line", "Run"}, .writable = true, .modbus = {.coil = 3}}};
+  std::vector<plant::Exposed> tags{
+      {.name = {"line", "Run"}, .writable = true, .modbus = {.coil = 3}}};
+  plant.scada.tags = plant::ExposedTags(tags);
   const client::Call call{.verb = client::Verb::write,
                           .tags = {"Run"},
                           .via = kViaModbus,
                           .revision = 1,
                           .panel = replica::PanelCommand{.map = map_of({{"Run"}}, "line", plant)}};
-  plant.scada.tags.push_back(
-      {.name = {"line", "Speed"}, .writable = true, .modbus = {.first_register = 3}});
+  tags.push_back({.name = {"line", "Speed"}, .writable = true, .modbus = {.first_register = 3}});
+  plant.scada.tags = plant::ExposedTags(tags);
   EXPECT_FALSE(judge_write(call, "line", 2, 0, plant));
-  plant.scada.tags[0].modbus.coil = 4;
+  tags[0].modbus.coil = 4;
+  plant.scada.tags = plant::ExposedTags(tags);
   EXPECT_TRUE(judge_write(call, "line", 2, 0, plant));
 }
 
@@ -90,7 +93,7 @@ TEST_F(ExposedLimits, AStopValueMustBeOneThatAPanelCanWrite) {
                "controller = {name = 'p', period = '50ms', program = 'p.st'}\n"
                "expose = {tag = 'p.Run', " +
                keys + "}\n")
-        .scada.tags.at(0)
+        .scada.tags[0]
         .stop_value;
   };
   write_file(folder_ / "p.st", "");
@@ -145,6 +148,13 @@ TEST_F(ExposedPatterns, GiveATagForEachControllerThatMatches) {
   EXPECT_THAT(names,
               testing::ElementsAre("tank.Level", "l2.Level", "l1.Level", "l2.Start", "l1.Start"));
   EXPECT_THAT(scada.momentary, testing::ElementsAre(4, 3));
+}
+
+TEST_F(ExposedPatterns, TakeTheirMemoryOnceForAllDescriptionsThatAgreeOnThem) {
+  const plant::Scada first = read("expose = {tag = '*.Level'}");
+  EXPECT_EQ(read("expose = {tag = '*.Level'} # Edited").tags.begin(), first.tags.begin());
+  EXPECT_TRUE(read("expose = {tag = '*.Level', writable = true}").tags[0].writable);
+  EXPECT_FALSE(first.tags[0].writable);
 }
 
 TEST_F(ExposedPatterns, AreRefusedWhereTheyCannotBeMeant) {

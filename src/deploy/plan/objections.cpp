@@ -49,9 +49,9 @@ class Objections {
   }
 
   void require_not_lost(const plant::Controller& next) {
-    const auto old = std::ranges::find(plant_.controllers, next.id, &plant::Controller::id);
-    if (old == plant_.controllers.end() || old->restarts_unasked) return;
-    if (status_.controllers[old - plant_.controllers.begin()].primary) return;
+    const plant::Controller* const old = plant_.find_controller(next.id);
+    if (old == nullptr || old->restarts_unasked) return;
+    if (status_.controllers[old - plant_.controllers.data()].primary) return;
     lines.insert(next.name +
                  " has no primary, so its new `after_power_loss` could start the machine at once. "
                  "Resume it first");
@@ -59,10 +59,10 @@ class Objections {
 
   /// Its seats and its settings change at different moments.
   void require_no_wait_for_standby(const plant::Controller& next) {
-    const auto old = std::ranges::find(plant_.controllers, next.id, &plant::Controller::id);
-    if (old == plant_.controllers.end() || (old->standbys == 0) == (next.standbys == 0) ||
+    const plant::Controller* const old = plant_.find_controller(next.id);
+    if (old == nullptr || (old->standbys == 0) == (next.standbys == 0) ||
         !(old->stop_on_standby_loss || next.stop_on_standby_loss) ||
-        status_.controllers[old - plant_.controllers.begin()].halts.need_operator())
+        status_.controllers[old - plant_.controllers.data()].halts.need_operator())
       return;
     lines.insert(next.name +
                  " would wait for a standby that it lacks. Change `on_standby_loss` in a deploy of "
@@ -222,8 +222,8 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
     if (controller.restarts_unasked) objections.require_not_lost(controller);
     if (change.changes_seats_live) objections.require_no_wait_for_standby(controller);
     if (change.changes_seats_live || !plant::is_unseated_by_one_death(to, controller)) continue;
-    const auto old = std::ranges::find(from.controllers, controller.id, &plant::Controller::id);
-    if (old == from.controllers.end() || plant::is_unseated_by_one_death(from, *old)) continue;
+    const plant::Controller* const old = from.find_controller(controller.id);
+    if (old == nullptr || plant::is_unseated_by_one_death(from, *old)) continue;
     objections.lines.insert(fmt::format(
         "{} would not outlive one host's death, since its {} seats cannot change while it runs. "
         "Run `vplc upgrade --commit` first, or stop it with `vplc stop`{}",

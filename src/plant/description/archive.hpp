@@ -77,7 +77,16 @@ void visit_members(Part& part, auto& io) {
        networks, one_port, rules, level, heal_after, trusts_disks);
   } else if constexpr (std::is_same_v<Type, Scada>) {
     auto& [tags, modbus, mqtt, momentary] = part;
-    io(tags, modbus, mqtt, momentary);
+    if constexpr (std::is_const_v<Part>) {
+      io(tags);
+    } else {
+      std::uint32_t count = 0;
+      io(count);
+      std::vector<Exposed> list(count);
+      for (Exposed& each : list) io(each);
+      tags = ExposedTags(std::move(list));
+    }
+    io(modbus, mqtt, momentary);
   } else if constexpr (std::is_same_v<Type, Mqtt>) {
     auto& [machine, port, tls, user, group, node, primary_host, interval] = part;
     io(machine, port, tls, user, group, node, primary_host, interval);

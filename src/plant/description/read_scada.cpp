@@ -91,10 +91,10 @@ void read_momentary(const Value& value, Level rules, Exposed& exposed) {
   throw InputError(fmt::format("{}:{}: {}", plant.file.string(), exposed.source_line, cause));
 }
 
-void check_count(const Scada& scada, Level rules) {
-  if (scada.tags.size() > kMaxExposedTags)
+void check_count(std::size_t count, Level rules) {
+  if (count > kMaxExposedTags)
     throw InputError(fmt::format("at most {} tags can be exposed", kMaxExposedTags));
-  if (scada.tags.size() <= kMaxExposedTagsAt0_7 || rules >= Level::k0_8) return;
+  if (count <= kMaxExposedTagsAt0_7 || rules >= Level::k0_8) return;
   throw InputError(fmt::format(
       "at most {} tags can be exposed at level {}. Finish the upgrade first: see `vplc upgrade`",
       kMaxExposedTagsAt0_7, name_of(rules)));
@@ -123,6 +123,7 @@ Scada read_scada(const Table& document, const Plant& plant) {
   }
   Addresses coils;
   Addresses registers;
+  std::vector<Exposed> tags;
   for (const Value& value : document.list("expose")) {
     const Table table = value.table({"tag", "writable", "momentary", "coil", "register", "as",
                                      "quality_register", "stop_value"});
@@ -142,9 +143,10 @@ Scada read_scada(const Table& document, const Plant& plant) {
         name.require_rules(plant.rules, Level::k0_8);
         if (exposed.modbus != ModbusPlace{}) name.refuse("a Modbus address is for one tag");
       }
-      scada.tags.push_back(exposed);
+      tags.push_back(exposed);
     }
   }
+  scada.tags = ExposedTags(std::move(tags));
   return scada;
 }
 
@@ -152,18 +154,19 @@ void find_exposed_controllers(Plant& plant) {
   Scada& scada = plant.scada;
   if (scada.tags.empty()) return;
   const TagNames names(plant);
-  for (Exposed& exposed : std::exchange(scada.tags, {})) {
+  std::vector<Exposed> tags;
+  for (Exposed exposed : scada.tags) {
     try {
       for (TagName& name : names.expand(std::exchange(exposed.name.tag, {}))) {
-        if (exposed.momentary) scada.momentary.push_back(scada.tags.size());
-        scada.tags.emplace_back(exposed).name = std::move(name);
+        if (exposed.momentary) scada.momentary.push_back(tags.size());
+        tags.emplace_back(exposed).name = std::move(name);
       }
-      check_count(scada, plant.rules);
+      check_count(tags.size(), plant.rules);
     } catch (const InputError& error) {
       refuse(plant, exposed, error.what());
     }
   }
-  scada.tags.shrink_to_fit();
+  scada.tags = ExposedTags(std::move(tags));
   refuse_repeats(plant);
   std::ranges::stable_sort(scada.momentary, {}, [&](std::uint32_t place) {
     return std::string_view(scada.tags[place].name.controller);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,24 @@ struct Exposed {
   [[nodiscard]] bool is_for_panels_to_write() const {
     return writable && (modbus.coil || modbus.first_register);
   }
+  bool operator==(const Exposed&) const = default;
+};
+
+/// A list that does not change. All equal ones in a process share their memory, since a plant's may
+/// take 40 MB, and a host has several descriptions at once.
+class ExposedTags {
+ public:
+  ExposedTags() = default;
+  explicit ExposedTags(std::vector<Exposed> tags);
+
+  [[nodiscard]] const Exposed* begin() const { return list_ ? list_->data() : nullptr; }
+  [[nodiscard]] const Exposed* end() const { return begin() + size(); }
+  [[nodiscard]] std::size_t size() const { return list_ ? list_->size() : 0; }
+  [[nodiscard]] bool empty() const { return !list_; }
+  const Exposed& operator[](std::size_t place) const { return (*list_)[place]; }
+
+ private:
+  std::shared_ptr<const std::vector<Exposed>> list_;
 };
 
 /// The [modbus_server] table.
@@ -85,7 +104,7 @@ struct Mqtt {
 };
 
 struct Scada {
-  std::vector<Exposed> tags;
+  ExposedTags tags;
   ModbusServer modbus;
   /// Only with tags.
   Mqtt mqtt;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace vplc::plant {
@@ -14,13 +16,16 @@ bool lacks_stop_value(const Exposed& exposed) {
 }  // namespace
 
 void borrow_stop_values(Plant& plant, const Plant& own) {
-  for (Exposed& exposed : plant.scada.tags) {
+  if (std::ranges::none_of(plant.scada.tags, lacks_stop_value)) return;
+  std::vector<Exposed> tags(plant.scada.tags.begin(), plant.scada.tags.end());
+  for (Exposed& exposed : tags) {
     if (!lacks_stop_value(exposed)) continue;
     const auto same = std::ranges::find(own.scada.tags, exposed.name, &Exposed::name);
     if (same == own.scada.tags.end()) continue;
     exposed.stop_value = same->stop_value;
     exposed.is_setpoint = same->is_setpoint;
   }
+  plant.scada.tags = ExposedTags(std::move(tags));
 }
 
 void require_stop_values(const Plant& plant) {

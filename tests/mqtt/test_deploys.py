@@ -1,0 +1,53 @@
+"""A deploy costs a subscription only the streams that it must."""
+
+import pathlib
+
+import test_sparkplug
+
+OTHER = """[[controller]]
+name = "other"
+program = "line.st"
+period = "50ms"
+hosts = ["host1"]
+standbys = 0
+[[expose]]
+tag = "other.Count"
+"""
+
+
+class KeptStreamsTest(test_sparkplug.SparkplugCase):
+    more_keys = OTHER
+
+    def samplers(self, process):
+        """The threads of its streams, and the one that checks their tokens."""
+        found = set()
+        for thread in pathlib.Path(f"/proc/{process.pid}/task").iterdir():
+            try:
+                if (thread / "comm").read_text() == "stream\n":
+                    found.add(thread.name)
+            except OSError:
+                pass
+        return found
+
+    def wait_for_data_of_other(self):
+        count = self.read("other", "Count")
+        self.wait_for(lambda: (self.scada.tag("other.Count").value or 0) > count, "its data")
+
+    def deploy(self, old, new):
+        self.rewrite_plant(self.plant.read_text().replace(old, new))
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_data_of_other()
+        self.wait_for_data()
+
+    def test_the_nodes_streams_outlast_another_period_and_another_host(self):
+        self.attach()
+        self.start("field", self.plant, "field")
+        _, second, _ = [self.start("host", self.plant, f"host{number}") for number in (1, 2, 3)]
+        self.wait_for(lambda: self.scada.tag("other.Count").value, "its birth")
+        self.wait_for_state("protected", ["line"])
+        self.wait_for(lambda: len(self.samplers(second)) == 2, "one stream")
+        before = self.samplers(second)
+        self.deploy('period = "50ms"\nhosts', 'period = "60ms"\nhosts')
+        self.assertEqual(self.samplers(second), before)
+        self.deploy('["host1"]', '["host2"]')
+        self.assertGreater(self.samplers(second), before)
