@@ -42,6 +42,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   const st::Program& present = *program_;
   st::warm_restart(present, present);
   state_.reserve(state_bytes() + kRoomToGrow);
+  changed_.reserve(state_.capacity());
   const Entry* const entry = log.find(controller);
   on_disk_.origin = log.origin();
   on_disk_.level = log.level();
@@ -141,7 +142,7 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   if (state.size() != kLedgerBytes + edition.initial_image->size()) return false;
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
-  state_.assign(state.data(), state.data() + state.size());
+  changed_.copy(state, state_);
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
   birth_ = checkpoint.birth;
@@ -181,9 +182,12 @@ void Slot::collect(Log& log) {
   if (!retained_ || entry == nullptr || entry->layout != program.layout()) {
     retained_ = st::warm_restart(program, program).sources();
   }
+  // Only this slot gives the log a state of this controller, and the log takes the whole of one if
+  // it has none of that layout.
+  const std::vector<Region> parts = changed_.take(*retained_, kLedgerBytes);
   // The end of a run is stored whole, since a later release may take more from it.
   log.put_state(controller_, checkpoint_, *saved_at_, program.layout(), image, ledger,
-                checkpoint_.final ? nullptr : &*retained_);
+                checkpoint_.final ? nullptr : &parts);
   collected_ = checkpoint_;
   turn_ = Turn::idle;
 }

@@ -5,6 +5,7 @@
 #include "os/seqlock.hpp"
 #include "replica/calls/request.hpp"
 #include "replica/start/start_leave.hpp"
+#include "store/changed_stretches.hpp"
 #include "store/log.hpp"
 
 namespace vplc::store {
@@ -111,6 +112,8 @@ class Slot {
 
   // Only the lane writes these, and only while `filling`.
   Bytes state_;
+  /// The writer empties this while `collecting`.
+  ChangedStretches changed_;
   /// The program that `state_` belongs to. It is one of `editions_`, or null for `logged_layout_`.
   std::atomic<const st::Program*> program_;
   replica::Checkpoint checkpoint_;

@@ -4,6 +4,7 @@
 #include <future>
 #include <ranges>
 
+#include "base/random.hpp"
 #include "eventually.hpp"
 #include "plant/scratch.hpp"
 #include "replica/start/save_times.hpp"
@@ -102,6 +103,29 @@ TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
   EXPECT_EQ(slot_->restore(25s)->state[offsetof(replica::Ledger, time)], 1);
   EXPECT_EQ(slot_->restore(25s)->age, 15s);
   EXPECT_EQ(slot_->restore(5s)->age, -5s);
+}
+
+TEST_F(SlotTest, TheLogHasEveryRetainedByteOfTheLastSaveHoweverFewChangeBetweenSaves) {
+  const std::string declared = "Count : DINT; Table : ARRAY[1..5000] OF BYTE;";
+  restart(declared);
+  const Region table = program_->find_tag("Table").region;
+  Bytes state = state_with(0);
+  Random random(1);
+  wire::Birth birth = 0;
+  for (wire::Cycle cycle = 1; cycle <= 400; ++cycle) {
+    for (auto left = random.below(3); left > 0; --left)
+      ++state[kLedgerBytes + table.offset + random.below(table.size)];
+    if (random.below(40) == 0) slot_->save_start({.birth = ++birth});
+    ASSERT_TRUE(slot_->save(
+        {.scan = {Epoch{8}, cycle}, .final = random.below(20) == 0, .birth = birth}, state, 10s));
+    if (random.below(3) == 0) continue;
+    flush();
+    if (random.below(20) == 0) restart(declared);
+    ASSERT_TRUE(
+        std::ranges::equal(ByteView(log_->find(kId)->image).subspan(table.offset, table.size),
+                           ByteView(state).subspan(kLedgerBytes + table.offset, table.size)))
+        << cycle;
+  }
 }
 
 /// A program as releases up to 0.6.0 described it.
