@@ -110,6 +110,11 @@ class Transfer {
   [[nodiscard]] bool is(const CURL* easy) const {
     return easy_.get() == easy;
   }
+  [[nodiscard]] bool has_sent_body() const {
+    curl_off_t bytes = 0;
+    curl_easy_getinfo(easy_.get(), CURLINFO_SIZE_UPLOAD_T, &bytes);
+    return bytes == std::ssize(fetch_.body) && number(CURLINFO_RESPONSE_CODE) == kHttpOk;
+  }
   [[nodiscard]] bool sent() const {
     return number(CURLINFO_REQUEST_SIZE) > 0;
   }
@@ -267,6 +272,11 @@ class Request {
     return std::ranges::any_of(ways_, [](const auto& way) { return way.second.sent(); });
   }
 
+  /// A second way that is still connecting will send nothing.
+  [[nodiscard]] bool has_sent_body() const {
+    return std::ranges::any_of(ways_, [](const auto& way) { return way.second.has_sent_body(); });
+  }
+
   /// Returns when it is to be called again.
   Instant advance(Instant now) {
     if (now < second_at_) return second_at_;
@@ -386,6 +396,10 @@ bool Fetcher::any_sent() const {
 
 bool Fetcher::sent(std::size_t key) const {
   return state_->open.at(key).sent();
+}
+
+bool Fetcher::has_sent_body(std::size_t key) const {
+  return awaits(key) && state_->open.at(key).has_sent_body();
 }
 
 std::optional<Fetched> Fetcher::take_ended() {

@@ -20,7 +20,7 @@ std::string name_of_key(std::string_view pin);
 struct Fetch {
   std::string url;
   std::string method = "GET";
-  /// Sent with any method but GET. It must outlive the request.
+  /// Sent with any method but GET. It must stay until the request ends, or `has_sent_body`.
   std::string_view body;
   std::vector<std::pair<std::string, std::string>> headers;
   /// 0: no limit.
@@ -98,6 +98,8 @@ class Fetcher {
   /// A request that is still open may have reached its server.
   [[nodiscard]] bool any_sent() const;
   [[nodiscard]] bool sent(std::size_t key) const;
+  /// All of it has left, and the answer has begun.
+  [[nodiscard]] bool has_sent_body(std::size_t key) const;
 
   /// The next request to end, or nothing if none does by `until` or by a `wake`. Throws what an
   /// `on_data` has thrown.

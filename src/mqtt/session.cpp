@@ -7,6 +7,7 @@
 #include "mqtt/scada_state.hpp"
 #include "mqtt/topics.hpp"
 #include "os/clock.hpp"
+#include "os/memory.hpp"
 
 namespace vplc::mqtt {
 namespace {
@@ -101,14 +102,11 @@ void Session::follow_plant() {
   if (devices_ && (before.plant == description_.plant || same_tags(devices_->scada(), scada)))
     return devices_->follow({description_.plant, &scada});
   if (!former_) former_ = std::move(devices_);
-  std::vector<plant::TagName> names;
-  names.reserve(scada.tags.size());
-  for (const plant::Exposed& exposed : scada.tags) names.push_back(exposed.name);
   // Only now, when the broker has dropped any earlier node, so that every value is newer than all
   // which that one has published.
   const stream::Subscription& readings =
-      subscription_.emplace([this] { return source_().plant; }, std::move(names), mqtt_.interval,
-                            nullptr, stream::Subscription::For::host);
+      subscription_.emplace([this] { return source_().plant; }, scada.tags, mqtt_.interval, nullptr,
+                            stream::Subscription::For::host);
   devices_.emplace(
       std::shared_ptr<const plant::Scada>(description_.plant, &scada),
       number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });
@@ -120,7 +118,8 @@ void Session::follow_plant() {
 void Session::receive(const Message& message) {
   if (message.topic == state_topic(mqtt_)) return hear_state(message.payload);
   if (is_birth(mqtt_, message.topic)) {
-    unechoed_births_.erase(message.topic);
+    if (unechoed_births_.erase(message.topic) > 0 && unechoed_births_.empty())
+      os::give_back_freed();
     return;
   }
   take_command(message);

@@ -66,7 +66,8 @@ std::uint32_t Plant::controller_index(std::string_view controller_name) const {
 const Controller* Plant::find_controller(std::uint32_t id) const {
   // A deploy goes through one plant's controllers, and looks up each in another.
   thread_local std::size_t last_place = 0;
-  const auto middle = controllers.begin() + std::ptrdiff_t(std::min(last_place, controllers.size()));
+  const auto middle =
+      controllers.begin() + std::ptrdiff_t(std::min(last_place, controllers.size()));
   auto found = std::ranges::find(middle, controllers.end(), id, &Controller::id);
   if (found == controllers.end()) {
     found = std::ranges::find(controllers.begin(), middle, id, &Controller::id);
@@ -77,8 +78,7 @@ const Controller* Plant::find_controller(std::uint32_t id) const {
 }
 
 bool Plant::has_controller(std::uint32_t id) const {
-  return find_controller(id) != nullptr ||
-         std::ranges::binary_search(ids_left_out, id);
+  return find_controller(id) != nullptr || std::ranges::binary_search(ids_left_out, id);
 }
 
 std::vector<std::uint32_t> Plant::all_controllers() const {

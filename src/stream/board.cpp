@@ -24,8 +24,7 @@ std::size_t weight_of(const Value& value) {
 
 }  // namespace
 
-Board::Board(const std::vector<plant::TagName>& tags, Instant now, Share* share)
-    : share_(share), cells_(tags.size()) {
+Board::Board(const TagList& tags, Instant now, Share* share) : share_(share), cells_(tags.size()) {
   std::unordered_map<std::string_view, std::uint32_t> places;
   for (std::uint32_t tag = 0; tag < tags.size(); ++tag) {
     const auto [place, fresh] = places.try_emplace(tags[tag].controller, groups_.size());

@@ -2,9 +2,9 @@
 // socket.
 #pragma once
 
-#include "plant/description/scada.hpp"
 #include "stream/room.hpp"
 #include "stream/samples.hpp"
+#include "stream/tag_list.hpp"
 
 namespace vplc::stream {
 
@@ -37,7 +37,7 @@ class Board {
   };
 
   /// A large value that `share` has no room for is `no_room` until it has.
-  Board(const std::vector<plant::TagName>& tags, Instant now, Share* share = nullptr);
+  Board(const TagList& tags, Instant now, Share* share = nullptr);
 
   [[nodiscard]] const std::vector<Group>& groups() const { return groups_; }
   [[nodiscard]] const Group& group_of(std::uint32_t tag) const {

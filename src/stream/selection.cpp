@@ -45,8 +45,8 @@ Selection::Inputs Selection::inputs_of(const IoMap& io) const {
     const Region own = io.couplers[number].inputs;
     const Region all = loaded_.program->inputs();
     if (own.offset >= all.size) continue;
-    inputs.emplace_back(
-        number, Region{all.offset + own.offset, std::min(own.size, all.size - own.offset)});
+    inputs.emplace_back(number,
+                        Region{all.offset + own.offset, std::min(own.size, all.size - own.offset)});
   }
   return inputs;
 }

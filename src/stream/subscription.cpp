@@ -43,8 +43,7 @@ constexpr int kUnauthorized = 401;
 
 class Subscription::Merger {
  public:
-  Merger(PlantSource source, std::vector<plant::TagName> names, Duration interval, Share* share,
-         For whom)
+  Merger(PlantSource source, TagList names, Duration interval, Share* share, For whom)
       : tags(std::move(names)),
         board(tags, os::now(), share),
         source_(std::move(source)),
@@ -92,7 +91,7 @@ class Subscription::Merger {
     return newest;
   }
 
-  const std::vector<plant::TagName> tags;
+  const TagList tags;
   Board board;
   client::Fetcher fetcher;
   std::string denial;
@@ -102,7 +101,9 @@ class Subscription::Merger {
   struct Leg {
     /// For each item of the order, rising.
     std::vector<std::uint32_t> groups;
+    /// A long one is dropped once its host has it.
     std::string order;
+    std::size_t order_bytes = order.size();
     /// 0 while it is closed. Otherwise also the key of its request.
     Board::Source source = 0;
     /// The host's clock for it began no earlier than this.
@@ -122,7 +123,7 @@ class Subscription::Merger {
     /// What opening it anew may take a busy host. For a short list that is nothing.
     [[nodiscard]] Duration cost() const {
       return std::min<Duration>(
-          std::chrono::floor<std::chrono::seconds>(kWorkPerNameByte * std::ssize(order)),
+          std::chrono::floor<std::chrono::seconds>(kWorkPerNameByte * std::int64_t(order_bytes)),
           client::kBodyTimeout);
     }
   };
@@ -181,7 +182,10 @@ class Subscription::Merger {
       peer.refusal.clear();
       return keep_legs(peer, 0);
     }
-    if (peer.legs.size() == 1 && peer.legs.front().groups == peer.wanted) return;
+    if (peer.legs.size() == 1 && peer.legs.front().groups == peer.wanted &&
+        !peer.legs.front().order.empty()) {
+      return;
+    }
     if (std::ranges::any_of(peer.legs, &Leg::has_failed)) keep_legs(peer, 0);
     std::vector<std::uint32_t> lacking = peer.wanted;
     if (!peer.legs.empty()) {
@@ -271,6 +275,8 @@ class Subscription::Merger {
   void read(Peer& peer, Leg& leg) {
     if (leg.unread.size() == leg.searched) return;
     leg.heard = os::now();
+    if (leg.order.size() > client::kMaxHeadBytes && fetcher.has_sent_body(leg.source))
+      std::string().swap(leg.order);
     std::size_t start = 0;
     std::optional<Duration> last_lag;
     try {
@@ -368,8 +374,8 @@ void check_terms(std::size_t tags, Duration interval) {
   }
 }
 
-Subscription::Subscription(PlantSource plant, std::vector<plant::TagName> tags, Duration interval,
-                           Share* share, For whom) {
+Subscription::Subscription(PlantSource plant, TagList tags, Duration interval, Share* share,
+                           For whom) {
   check_terms(tags.size(), interval);
   merger_ = std::make_unique<Merger>(std::move(plant), std::move(tags), interval, share, whom);
 }
@@ -384,7 +390,7 @@ void Subscription::wake() {
   merger_->fetcher.wake();
 }
 
-const std::vector<plant::TagName>& Subscription::tags() const {
+const TagList& Subscription::tags() const {
   return merger_->tags;
 }
 

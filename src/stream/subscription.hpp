@@ -8,6 +8,7 @@
 #include "stream/reading.hpp"
 #include "stream/room.hpp"
 #include "stream/samples.hpp"
+#include "stream/tag_list.hpp"
 
 namespace vplc::stream {
 
@@ -33,9 +34,8 @@ class Subscription {
   enum class For : std::uint8_t { client, host };
 
   /// Each tag is looked at once in an `interval`. `share` is as for a Board. Throws InputError.
-  Subscription(PlantSource plant, std::vector<plant::TagName> tags,
-               Duration interval = kDefaultInterval, Share* share = nullptr,
-               For whom = For::client);
+  Subscription(PlantSource plant, TagList tags, Duration interval = kDefaultInterval,
+               Share* share = nullptr, For whom = For::client);
   ~Subscription();
 
   /// Waits for samples until that time or a `wake`, and 50 ms at the most. Gives the tags whose
@@ -45,7 +45,7 @@ class Subscription {
   /// The one call that another thread may make.
   void wake();
 
-  [[nodiscard]] const std::vector<plant::TagName>& tags() const;
+  [[nodiscard]] const TagList& tags() const;
   /// The readings of one controller are all as of one scan.
   [[nodiscard]] const Reading& reading(std::uint32_t tag) const;
   /// The newest sampled scan of its controller. The reading holds for that too.

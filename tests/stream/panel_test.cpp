@@ -152,9 +152,12 @@ TEST_F(ExposedPatterns, GiveATagForEachControllerThatMatches) {
 
 TEST_F(ExposedPatterns, TakeTheirMemoryOnceForAllDescriptionsThatAgreeOnThem) {
   const plant::Scada first = read("expose = {tag = '*.Level'}");
-  EXPECT_EQ(read("expose = {tag = '*.Level'} # Edited").tags.begin(), first.tags.begin());
+  EXPECT_EQ(read("\nexpose = {tag = '*.Level'}").tags.begin(), first.tags.begin());
   EXPECT_TRUE(read("expose = {tag = '*.Level', writable = true}").tags[0].writable);
   EXPECT_FALSE(first.tags[0].writable);
+  const plant::Scada longer = read("expose = {tag = ['*.Level', 'l1.Run']}");
+  EXPECT_EQ(longer.tags[2].name.full() + longer.tags[3].name.full(), "l1.Levell1.Run");
+  EXPECT_EQ(read("expose = {tag = 'tank.Level'}").tags.size(), 1);
 }
 
 TEST_F(ExposedPatterns, AreRefusedWhereTheyCannotBeMeant) {

@@ -78,6 +78,10 @@ std::set<std::string> with_obstacles(const std::set<std::string>& names, const p
     if (!names.contains(described.name)) continue;
     const std::uint32_t index = before.controller_index(described.name);
     const plant::Controller& old = before.controllers[index];
+    if (old.io == described.io && old.period == described.period &&
+        old.stop_on_standby_loss == described.stop_on_standby_loss) {
+      continue;
+    }
     Rewiring live = rewire_with_settings(old, described);
     plant::Controller next = described;
     next.io = std::move(live.io);

@@ -30,8 +30,8 @@ class SettingsObstacles {
 /// Those that are stopped, faulted or lost, or that no host is seen to run.
 std::set<std::string> halted_in(const plant::Plant& plant, const client::PlantStatus& status);
 
-/// Those of `names` that have an obstacle, or whose run ends in any case. `after` has its couplers
-/// as they are described.
+/// Those of `names` whose settings or couplers change, and that have an obstacle or whose run ends
+/// in any case. `after` has its couplers as they are described.
 std::set<std::string> with_obstacles(const std::set<std::string>& names, const plant::Plant& before,
                                      const Revision& running, const plant::Plant& after);
 

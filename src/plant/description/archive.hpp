@@ -76,23 +76,23 @@ void visit_members(Part& part, auto& io) {
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
        networks, one_port, rules, level, heal_after, trusts_disks);
   } else if constexpr (std::is_same_v<Type, Scada>) {
-    auto& [tags, modbus, mqtt, momentary] = part;
+    auto& [tags, modbus, mqtt, momentary, lines] = part;
     if constexpr (std::is_const_v<Part>) {
       io(tags);
     } else {
       std::uint32_t count = 0;
       io(count);
-      std::vector<Exposed> list(count);
-      for (Exposed& each : list) io(each);
-      tags = ExposedTags(std::move(list));
+      ExposedTags::Builder list;
+      for (Exposed each; list.size() < count; list.add(each)) io(each);
+      tags = std::move(list).finish();
     }
-    io(modbus, mqtt, momentary);
+    io(modbus, mqtt, momentary, lines);
   } else if constexpr (std::is_same_v<Type, Mqtt>) {
     auto& [machine, port, tls, user, group, node, primary_host, interval] = part;
     io(machine, port, tls, user, group, node, primary_host, interval);
   } else if constexpr (std::is_same_v<Type, Exposed>) {
-    auto& [name, writable, momentary, stop_value, is_setpoint, modbus, source_line] = part;
-    io(name, writable, momentary, stop_value, is_setpoint, modbus, source_line);
+    auto& [name, writable, momentary, stop_value, is_setpoint, modbus] = part;
+    io(name, writable, momentary, stop_value, is_setpoint, modbus);
   } else {
     auto& [first, second] = part;
     io(first, second);

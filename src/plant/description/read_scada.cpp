@@ -88,7 +88,8 @@ void read_momentary(const Value& value, Level rules, Exposed& exposed) {
 }
 
 [[noreturn]] void refuse(const Plant& plant, const Exposed& exposed, std::string_view cause) {
-  throw InputError(fmt::format("{}:{}: {}", plant.file.string(), exposed.source_line, cause));
+  throw InputError(
+      fmt::format("{}:{}: {}", plant.file.string(), plant.scada.line_of(exposed), cause));
 }
 
 void check_count(std::size_t count, Level rules) {
@@ -106,7 +107,8 @@ void refuse_repeats(const Plant& plant) {
   for (const Controller& controller : plant.controllers) {
     std::unordered_map<std::string, std::uint32_t> lines;
     for (const Exposed* each : by_controller[controller.name]) {
-      const auto [entry, fresh] = lines.try_emplace(st::upper(each->name.tag), each->source_line);
+      const auto [entry, fresh] =
+          lines.try_emplace(st::upper(each->name.tag), plant.scada.line_of(*each));
       if (fresh) continue;
       refuse(plant, *each,
              fmt::format("{} is already exposed on line {}", each->name.full(), entry->second));
@@ -123,7 +125,7 @@ Scada read_scada(const Table& document, const Plant& plant) {
   }
   Addresses coils;
   Addresses registers;
-  std::vector<Exposed> tags;
+  ExposedTags::Builder tags;
   for (const Value& value : document.list("expose")) {
     const Table table = value.table({"tag", "writable", "momentary", "coil", "register", "as",
                                      "quality_register", "stop_value"});
@@ -138,15 +140,15 @@ Scada read_scada(const Table& document, const Plant& plant) {
     }
     for (const Value& name : names) {
       exposed.name.tag = name.text();
-      exposed.source_line = name.line();
+      scada.source_lines.push_back(name.line());
       if (TagNames::is_pattern(exposed.name.tag)) {
         name.require_rules(plant.rules, Level::k0_8);
         if (exposed.modbus != ModbusPlace{}) name.refuse("a Modbus address is for one tag");
       }
-      tags.push_back(exposed);
+      tags.add(exposed);
     }
   }
-  scada.tags = ExposedTags(std::move(tags));
+  scada.tags = std::move(tags).finish();
   return scada;
 }
 
@@ -154,19 +156,24 @@ void find_exposed_controllers(Plant& plant) {
   Scada& scada = plant.scada;
   if (scada.tags.empty()) return;
   const TagNames names(plant);
-  std::vector<Exposed> tags;
-  for (Exposed exposed : scada.tags) {
+  ExposedTags::Builder tags;
+  std::vector<std::uint32_t> lines;
+  for (const Exposed& pattern : scada.tags) {
     try {
-      for (TagName& name : names.expand(std::exchange(exposed.name.tag, {}))) {
+      Exposed exposed = pattern;
+      for (TagName& name : names.expand(pattern.name.tag)) {
         if (exposed.momentary) scada.momentary.push_back(tags.size());
-        tags.emplace_back(exposed).name = std::move(name);
+        exposed.name = std::move(name);
+        tags.add(exposed);
       }
+      lines.resize(tags.size(), scada.line_of(pattern));
       check_count(tags.size(), plant.rules);
     } catch (const InputError& error) {
-      refuse(plant, exposed, error.what());
+      refuse(plant, pattern, error.what());
     }
   }
-  scada.tags = ExposedTags(std::move(tags));
+  scada.tags = std::move(tags).finish();
+  scada.source_lines = std::move(lines);
   refuse_repeats(plant);
   std::ranges::stable_sort(scada.momentary, {}, [&](std::uint32_t place) {
     return std::string_view(scada.tags[place].name.controller);

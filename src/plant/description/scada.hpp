@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -54,7 +55,6 @@ struct Exposed {
   /// `stop_value = "none"`: no value stops anything.
   bool is_setpoint = false;
   ModbusPlace modbus;
-  std::uint32_t source_line = 0;
 
   [[nodiscard]] bool is_for_panels_to_write() const {
     return writable && (modbus.coil || modbus.first_register);
@@ -65,9 +65,28 @@ struct Exposed {
 /// A list that does not change. All equal ones in a process share their memory, since a plant's may
 /// take 40 MB, and a host has several descriptions at once.
 class ExposedTags {
+  using List = std::shared_ptr<const std::vector<Exposed>>;
+
  public:
+  /// It takes no memory for as long as it repeats a list that exists.
+  class Builder {
+   public:
+    Builder();
+    void add(Exposed tag);
+    [[nodiscard]] std::size_t size() const { return size_; }
+    ExposedTags finish() &&;
+
+   private:
+    void keep_alike(const std::function<bool(const List&)>& fits);
+
+    /// Those that begin with the tags so far. If there is none, `own_` has the tags.
+    std::vector<List> alike_;
+    std::vector<Exposed> own_;
+    std::size_t size_ = 0;
+  };
+
   ExposedTags() = default;
-  explicit ExposedTags(std::vector<Exposed> tags);
+  explicit ExposedTags(const std::vector<Exposed>& tags);
 
   [[nodiscard]] const Exposed* begin() const { return list_ ? list_->data() : nullptr; }
   [[nodiscard]] const Exposed* end() const { return begin() + size(); }
@@ -76,7 +95,7 @@ class ExposedTags {
   const Exposed& operator[](std::size_t place) const { return (*list_)[place]; }
 
  private:
-  std::shared_ptr<const std::vector<Exposed>> list_;
+  List list_;
 };
 
 /// The [modbus_server] table.
@@ -110,7 +129,13 @@ struct Scada {
   Mqtt mqtt;
   /// The places in `tags` of the momentary ones, in the order of their controllers' names.
   std::vector<std::uint32_t> momentary;
+  /// For each of `tags`. They are apart, since an edit above them changes all.
+  std::vector<std::uint32_t> source_lines;
 
+  /// For one of `tags` itself, and not for a copy.
+  [[nodiscard]] std::uint32_t line_of(const Exposed& tag) const {
+    return source_lines.at(&tag - tags.begin());
+  }
   [[nodiscard]] bool empty() const { return tags.empty() && modbus.port == 0; }
 };
 

@@ -25,7 +25,7 @@ void borrow_stop_values(Plant& plant, const Plant& own) {
     exposed.stop_value = same->stop_value;
     exposed.is_setpoint = same->is_setpoint;
   }
-  plant.scada.tags = ExposedTags(std::move(tags));
+  plant.scada.tags = ExposedTags(tags);
 }
 
 void require_stop_values(const Plant& plant) {
@@ -33,7 +33,7 @@ void require_stop_values(const Plant& plant) {
   for (const Exposed& exposed : plant.scada.tags) {
     if (!lacks_stop_value(exposed)) continue;
     places += fmt::format("{}:{}: a panel can write {}, so it needs a 'stop_value'\n",
-                          plant.file.string(), exposed.source_line, exposed.name.full());
+                          plant.file.string(), plant.scada.line_of(exposed), exposed.name.full());
   }
   if (places.empty()) return;
   throw InputError(places +

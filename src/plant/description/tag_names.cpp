@@ -155,7 +155,8 @@ void check_exposed(const Plant& plant,
         demand.add_name(index, exposed.name.tag);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: cannot expose {}: {}", plant.file.string(),
-                                   exposed.source_line, exposed.name.full(), error.what()));
+                                   plant.scada.line_of(exposed), exposed.name.full(),
+                                   error.what()));
     }
   }
 }

@@ -7,6 +7,7 @@ namespace vplc::plant {
 std::vector<std::string> needs_of_a_third_host(const Plant& plant) {
   std::vector<std::string> needs;
   for (const Controller& controller : plant.controllers) {
+    if (!controller.io.segments.empty() && plant.hosts.size() != 2) continue;
     if (usual_standbys(controller) == 0 || seats_due(plant, controller) != 2) continue;
     if (controller.io.segments.empty()) {
       needs.push_back(
