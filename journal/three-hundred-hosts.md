@@ -126,3 +126,7 @@ It then stayed shut for seconds after the cut, for the very surveys that find a 
 All 24 were protected within 20 s more. `Recovery.ADeathJustAfterASlowSpellTripsNothing` had failed with the patch too, with seed 5. On a later build it passes with the patch, and that failure was not traced.
 
 To try next: give the simulator a machine's limit of packets, so that this shows without a cluster. Then let a window count only what it can hold back, put fills under it, and let the history send a storm's trips as counts.
+
+## For the release
+
+**The question:** on 32 cores that nothing else uses, do the start, a rack's death, a calm host and a deploy meet their targets in three runs each, and where does a deploy's time go then? A shared machine doubles these times, so it cannot tell.
