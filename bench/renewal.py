@@ -23,7 +23,10 @@ from typing import Any
 
 BUILD = Path(__file__).resolve().parent.parent / "build"
 HOST_TABLE = re.compile(r'\[\[host\]\]\nname = "(\w+)"\n(?:.+\n)+\n')
-PERIOD = re.compile(r'(?m)^period = "(\d+)ms"$')
+PERIOD = re.compile(r'(?m)^period = "([\d.]+)ms"$')
+# A controller's times that go with its period, and the one that is set in a device for good.
+WITH_PERIOD = re.compile(r'(?m)^(period|watchdog|poll) = "(\d+)ms"$')
+OWN_WATCHDOG = re.compile(r'(?m)^(own_watchdog) = "(\d+)ms"$')
 # Of a controller's first period.
 PERIOD_FACTORS = (0.5, 1, 2.5)
 FEWEST_HOSTS = 3
@@ -34,6 +37,10 @@ RUN_EPOCHS = 1 << 22
 
 class Failure(Exception):
     pass
+
+
+def scaled(text: str, times: re.Pattern[str], factor: float) -> str:
+    return times.sub(lambda key: f'{key[1]} = "{int(key[2]) * factor:g}ms"', text)
 
 
 class Site:
@@ -50,7 +57,8 @@ class Site:
         )
         # Stock devices come pinned to three hosts.
         self.whole = re.sub(r"(?m)^hosts = .*\n", "", self.plant.read_text(encoding="utf-8"))
-        self.first_periods = [int(each) for each in PERIOD.findall(self.whole)]
+        self.whole = scaled(self.whole, OWN_WATCHDOG, max(PERIOD_FACTORS))
+        self.first_parts = re.split(r"(?m)^(?=\[\[controller\]\])", self.whole)
         self.unused = HOST_TABLE.findall(self.whole)
         self.fields = re.findall(r'\[\[field\]\]\nname = "(\w+)"', self.whole)
         self.hosts: list[str] = []
@@ -152,14 +160,15 @@ class Site:
                 self.targets.add(self.hosts[-1])
                 self.wait_until_whole()
 
-    def draw_periods(self, chance: random.Random) -> list[int]:
-        periods = [round(each * chance.choice(PERIOD_FACTORS)) for each in self.first_periods]
-        left = iter(periods)
-        self.whole = PERIOD.sub(lambda _: f'period = "{next(left)}ms"', self.whole)
+    def draw_periods(self, chance: random.Random) -> list[float]:
+        head, *controllers = self.first_parts
+        self.whole = head + "".join(
+            scaled(each, WITH_PERIOD, chance.choice(PERIOD_FACTORS)) for each in controllers
+        )
         self.describe()
-        return periods
+        return [float(each) for each in PERIOD.findall(self.whole)]
 
-    def finish_with(self, periods: list[int]) -> None:
+    def finish_with(self, periods: list[float]) -> None:
         self.insist("deploy")
         with self.lock:
             self.wait_until_whole()

@@ -37,6 +37,21 @@ TEST(BusyLane, OutlivesAHostThatIsCutFromTheCouplers) {
   expect_no_late_outputs({20, 30}, [](World& world) { return world.between_host_and_field(1); });
 }
 
+TEST(BusyLane, AHostThatIsCutFromTheCouplersTripsNoneAtAnyPhase) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+      Scenario plant(busy(35, standbys), seed);
+      // A scan's inputs can be too old, and a lone standby does not stay in its primary's rack.
+      plant.judged = false;
+      plant.run_periods(30 + plant.world.random().fraction());
+      plant.world.cut(plant.world.between_host_and_field(1), 3s);
+      plant.run_periods(40);
+      for (std::uint32_t each = 0; each < 4; ++each)
+        EXPECT_EQ(plant.world.machine(each).trips(), 0U) << standbys << " standbys, seed " << seed;
+    }
+  }
+}
+
 TEST(BusyLane, OutlivesTheLossOfMulticast) {
   expect_no_late_outputs({20, 30, 40}, [](World&) { return is_to_group; });
 }

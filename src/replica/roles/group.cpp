@@ -8,6 +8,17 @@ namespace vplc::replica {
 using wire::Duty;
 using wire::Standing;
 
+namespace {
+
+/// It gets no answer from the couplers, and the primary does. On a lane with long scans, the
+/// primary's repeat of that standby's frames would come too late.
+bool is_cut_off(const Feed& standby, const Copy& primary) {
+  return standby.lacks_reach_since() != kNever &&
+         primary.samples.heard_at(std::max<Cycle>(primary.held.cycle, 2) - 2) != 0;
+}
+
+}  // namespace
+
 Group::Group(Copy& copy, bool paired, Instant now) : copy_(copy), seal_(copy) {
   VPLC_INVARIANT(copy.rivals.all().size() <= 1 && !(paired && sealed()));
   if (sealed()) return;
@@ -116,7 +127,8 @@ std::uint64_t Group::seats() const {
 void Group::put_best_standby_first() {
   if (standbys_ < kMostStandbys) return;
   const auto drawbacks = [&](const Feed& feed) {
-    return std::tuple(feed.peer().seat == dismissed_, !feed.in_step(), feed.late(), feed.leaving(),
+    return std::tuple(feed.peer().seat == dismissed_, !feed.in_step(), is_cut_off(feed, copy_),
+                      feed.late(), feed.leaving(),
                       has_bit(copy_.planner.failing_disks(), feed.peer().seat));
   };
   const auto rank = [&](std::size_t place) {
@@ -134,7 +146,8 @@ void Group::put_best_standby_first() {
 SeatIndex Group::send_record(const Record& record, Instant now) {
   put_best_standby_first();
   duties_withheld_ = false;
-  const bool delegate = copy_.context.spec.standby_releases;
+  const bool delegate =
+      copy_.context.spec.standby_releases && !(standbys_ > 0 && is_cut_off(standby(0), copy_));
   const std::array duties{delegate ? Duty::release : Duty::watch, Duty::reserve};
   for (std::size_t index = 0; index < feeds_.size() && feeds_[index]; ++index) {
     Feed& feed = *feeds_[index];

@@ -406,6 +406,7 @@ Turn Primary::proceed(Instant now) {
   const Devices* const devices = copy_.context.devices;
   if (devices != nullptr && paired && devices->paths.is_better(group_.seat_at(0)))
     succession_.choose_at_once(now);
+  succession_.heed_late_report(now);
   return turn == Turn::stay && may_offer(now) ? Turn::offer : turn;
 }
 

@@ -40,6 +40,9 @@ bool Succession::review(Instant now, bool urgent) {
 }
 
 bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
+  if (ack.progress == wire::Progress::probed && ack.couplers_heard != 0 &&
+      ack.held.cycle + 1 == copy_.held.cycle && copy_.samples.heard_at(ack.held.cycle) == 0)
+    reported_late_ = ack.seat;
   const Feed* feed = ack.seat == probing_ ? group_.find(ack.seat) : nullptr;
   if (feed == nullptr || feed->peer().life != ack.life || ack.progress != wire::Progress::probed ||
       ack.held != copy_.held) {
@@ -59,6 +62,19 @@ bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
   if (ack.couplers_heard > own)
     resign_at_ = std::min(resign_at_, arrived + copy_.context.timing.suspicion);
   return true;
+}
+
+void Succession::heed_late_report(Instant now) {
+  if (reported_late_ == wire::kNoSeat) return;
+  const Feed* feed = group_.find(reported_late_);
+  if (feed != nullptr && feed->paired() && !feed->vouches()) return;
+  const SeatIndex seat = std::exchange(reported_late_, wire::kNoSeat);
+  if (feed == nullptr || !feed->paired() || group_.dismissing() || copy_.ledger().final != 0 ||
+      copy_.samples.heard_at(copy_.held.cycle - 1) != 0)
+    return;
+  successor_ = seat;
+  recruiter_.narrow_to(successor_, now);
+  resign_at_ = std::min(resign_at_, now + copy_.context.timing.suspicion);
 }
 
 void Succession::choose_at_once(Instant now) {

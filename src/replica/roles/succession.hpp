@@ -25,6 +25,8 @@ class Succession {
   bool review(Instant now, bool urgent);
   /// True if this reports a probe that makes its sender the successor.
   bool on_ack(const wire::Ack& ack, Instant arrived);
+  /// Call when the held scan is cleared. Picks a standby whose report came during that scan.
+  void heed_late_report(Instant now);
   /// Picks a standby with no probe, as this host is about to exit.
   void choose_at_once(Instant now);
   /// True, once, if no swap can be made because the third copy is silent too. The standby that
@@ -49,6 +51,8 @@ class Succession {
   /// The standby that is trying the couplers, and the one that is to be offered the controller.
   SeatIndex probing_ = wire::kNoSeat;
   SeatIndex successor_ = wire::kNoSeat;
+  /// It heard couplers in the last scan, and this copy did not.
+  SeatIndex reported_late_ = wire::kNoSeat;
   /// When a successor that hears more couplers should have been offered the controller.
   Instant resign_at_ = kNever;
   Instant probe_ends_ = Instant::min();
