@@ -56,8 +56,11 @@ CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const DeviceMap* de
       for (const std::uint8_t byte : enip->path) mix(byte);
     }
     if (const std::optional<ProfinetStation>& station = device->profinet) {
-      for (const ProfinetSubmodule& each : station->submodules)
+      for (const ProfinetSubmodule& each : station->submodules) {
         mix(each.slot, each.subslot, each.module_id, each.submodule_id, each.inputs, each.outputs);
+        for (const Region number : each.input_numbers) mix(number.offset, number.size);
+        for (const Region number : each.output_numbers) mix(number.size, number.offset);
+      }
     }
     mix(device->reads.size());
     for (const std::vector<ModbusBlock>* blocks : {&device->reads, &device->writes}) {

@@ -28,6 +28,9 @@ struct ProfinetSubmodule {
   std::uint16_t inputs = 0;
   std::uint16_t outputs = 0;
   std::vector<ProfinetRecord> records;
+  /// The numbers among those bytes. A frame has their high bytes first, and a program their low.
+  std::vector<Region> input_numbers;
+  std::vector<Region> output_numbers;
 
   /// One with no data at all has a status among the inputs.
   [[nodiscard]] bool provides() const { return inputs > 0 || outputs == 0; }

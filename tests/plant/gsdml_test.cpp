@@ -85,6 +85,15 @@ TEST_F(Gsdml, ModulesGoByIdNameOrOrderNumberIntoTheNextSlotThatFits) {
   EXPECT_EQ(described(description).controllers[0].io.couplers[0].inputs.size, 9);
 }
 
+TEST_F(Gsdml, NumbersAreToldFromPlainBytes) {
+  const auto all =
+      station(text("'DI16', 'AI2', { module = 'Drive', submodules = ['TEL1'] }")).submodules;
+  EXPECT_THAT(all.at(3).input_numbers, ElementsAre());
+  EXPECT_THAT(all.at(4).input_numbers, ElementsAre(Region{0, 2}, Region{2, 4}));
+  EXPECT_THAT(all.at(6).input_numbers, ElementsAre(Region{0, 2}, Region{2, 2}));
+  EXPECT_THAT(all.at(6).output_numbers, ElementsAre(Region{0, 4}));
+}
+
 TEST_F(Gsdml, WhatTheFilePlugsInStaysUnlessAnotherIsNamed) {
   EXPECT_THAT(modules(text("", "'Block'")),
               ElementsAre("1.1 20/1 in 2 out 0", "2.1 30/1 in 0 out 1"));

@@ -80,7 +80,7 @@ vendor_id = 0x493
 device_id = 2
 submodules = [
   { slot = 0, module_id = 1, submodule_id = 1 },
-  { slot = 1, module_id = 0x40, submodule_id = 0x140, inputs = 2, outputs = 2, records = [{ index = 125, data = [7] }] },
+  { slot = 1, module_id = 0x40, submodule_id = 0x140, inputs = 2, outputs = "INT", records = [{ index = 125, data = [7] }] },
 ]
 )") {}
 
@@ -164,19 +164,19 @@ TEST_F(Stations, HasNoAddressUntilItIsGivenOneAndAfterAPowerCut) {
   EXPECT_THAT(give_address(), IsEmpty());
   station_.switch_power(true, Instant(3ms));
   EXPECT_EQ(call(kConnect, connect_blocks({})), "");
-  EXPECT_THAT(terminals(), ElementsAre("1 took 0102 at 0", "2 safe"));
+  EXPECT_THAT(terminals(), ElementsAre("1 took 0201 at 0", "2 safe"));
 }
 
 TEST_F(Stations, ExchangesDataWithItsStatusBytes) {
   start();
   drive("010280", 1, 1ms);
   EXPECT_THAT(turn(2ms),
-              ElementsAre(AllOf(StartsWith(tight("8100 c000 8892 8001 80 0102 80 80 00")),
+              ElementsAre(AllOf(StartsWith(tight("8100 c000 8892 8001 80 0201 80 80 00")),
                                 EndsWith("00403500"))));
   drive("030400", 2, 3ms);
   drive("030480", 3, 4ms);
   drive("050680", 4, 5ms, "25");
-  EXPECT_THAT(terminals(), ElementsAre("1 took 0102 at 0", "3 safe", "4 took 0304 at 0", "5 safe"));
+  EXPECT_THAT(terminals(), ElementsAre("1 took 0201 at 0", "3 safe", "4 took 0403 at 0", "5 safe"));
 }
 
 TEST_F(Stations, TakesNoOutputsBeforeItsParametersAndItsReadiness) {
@@ -285,7 +285,7 @@ TEST_F(Stations, AModuleThatIsPluggedInAgainNeedsItsParametersAgain) {
   EXPECT_THAT(call(kControl, control("0111", "0001", "0001")), StartsWith("00000000"));
   EXPECT_THAT(announced_, EndsWith(tight(control("0113", "0002", "0001"))));
   drive("030480", 3, 3ms);
-  EXPECT_THAT(terminals(), ElementsAre("3 took 0304 at 0"));
+  EXPECT_THAT(terminals(), ElementsAre("3 took 0403 at 0"));
 }
 
 TEST_F(Stations, AnswersEveryDamagedConnect) {

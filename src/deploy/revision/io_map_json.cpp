@@ -97,7 +97,7 @@ static void from_json(const Json& nlohmann_json_j, EnipConnection& nlohmann_json
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetRecord, index, data)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetSubmodule, api, slot, subslot, module_id, submodule_id,
-                                   inputs, outputs, records)
+                                   inputs, outputs, records, input_numbers, output_numbers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfinetStation, name, vendor_id, device_id, instance,
                                    controller_mac, cycle, hold_factor, submodules)
 
@@ -144,6 +144,13 @@ bool is_sound(const ProfinetStation& station, const CouplerMap& coupler) {
   std::size_t inputs = 0;
   std::size_t outputs = 0;
   for (const ProfinetSubmodule& each : station.submodules) {
+    const auto lie_in = [](const std::vector<Region>& numbers, std::uint32_t size) {
+      return std::ranges::all_of(numbers, [&](Region number) {
+        return number.offset <= size && number.size <= size - number.offset;
+      });
+    };
+    if (!lie_in(each.input_numbers, each.inputs) || !lie_in(each.output_numbers, each.outputs))
+      return false;
     inputs += each.inputs;
     outputs += each.outputs;
   }

@@ -1,5 +1,7 @@
 #include "device/profinet/cyclic.hpp"
 
+#include <algorithm>
+
 namespace vplc::profinet {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr U8 kPrimary = 1;
 constexpr U8 kValid = 4;
 constexpr U8 kRunning = 0x10;
 constexpr U8 kNoProblem = 0x20;
+
+void turn_round(const std::vector<Region>& numbers, U8* data) {
+  for (const Region number : numbers) std::reverse(data + number.offset, data + number.end());
+}
 
 }  // namespace
 
@@ -48,7 +54,10 @@ std::optional<Inputs> read_inputs(ByteView content, const Layout& layout) {
 
 void copy_inputs(const Inputs& inputs, const Layout& layout, Bytes& to) {
   to.clear();
-  for (const Place& place : layout.data) put(to, inputs.content.subspan(place.offset, place.size));
+  for (const Place& place : layout.data) {
+    put(to, inputs.content.subspan(place.offset, place.size));
+    turn_round(place.submodule->input_numbers, to.data() + to.size() - place.size);
+  }
 }
 
 Bytes blank_outputs(std::uint64_t to, std::uint64_t from, U16 id, const Layout& layout) {
@@ -64,6 +73,7 @@ void write_outputs(Bytes& frame, const Layout& layout, U16 counter, const Bytes*
     U8* const data = &frame[kHeaderBytes + place.offset];
     if (outputs != nullptr) {
       copy_bytes(ByteView(*outputs).subspan(taken, place.size), data);
+      turn_round(place.submodule->output_numbers, data);
     } else {
       std::fill_n(data, place.size, 0);
     }

@@ -46,8 +46,10 @@ void visit_members(Part& part, auto& io) {
     auto& [name, vendor, device, instance, mac, cycle, hold_factor, submodules] = part;
     io(name, vendor, device, instance, mac, cycle, hold_factor, submodules);
   } else if constexpr (std::is_same_v<Type, ProfinetSubmodule>) {
-    auto& [api, slot, subslot, module_id, submodule_id, inputs, outputs, records] = part;
-    io(api, slot, subslot, module_id, submodule_id, inputs, outputs, records);
+    auto& [api, slot, subslot, module_id, submodule_id, inputs, outputs, records, input_numbers,
+           output_numbers] = part;
+    io(api, slot, subslot, module_id, submodule_id, inputs, outputs, records, input_numbers,
+       output_numbers);
   } else if constexpr (std::is_same_v<Type, EnipConnection>) {
     auto& [originator, rpi, timeout, path, output_header, input_header, multicast] = part;
     io(originator, rpi, timeout, path, output_header, input_header, multicast);

@@ -37,6 +37,10 @@ std::string describe(const DeviceMap& device) {
     for (const ProfinetSubmodule& each : station->submodules) {
       text += fmt::format("{} {} {} {} {} {} {};", each.api, each.slot, each.subslot,
                           each.module_id, each.submodule_id, each.inputs, each.outputs);
+      for (const auto& [offset, size] : each.input_numbers)
+        text += fmt::format("in {} {};", offset, size);
+      for (const auto& [offset, size] : each.output_numbers)
+        text += fmt::format("out {} {};", offset, size);
       for (const auto& [index, data] : each.records) text += fmt::format("{} {};", index, data);
     }
   }

@@ -33,6 +33,24 @@ ProfinetRecord read_record(const Value& value) {
   return record;
 }
 
+/// Each part is a count of bytes, or the type of a number. Gives the bytes of all.
+std::uint16_t read_data(const std::vector<Value>& parts, std::vector<Region>& numbers) {
+  constexpr std::array<std::uint32_t, 11> kSizes{2, 2, 2, 4, 4, 4, 4, 8, 8, 8, 8};
+  std::uint32_t size = 0;
+  for (const Value& part : parts) {
+    if (part.node().is_string()) {
+      numbers.push_back(
+          {size, kSizes.at(part.choice({"INT", "UINT", "WORD", "DINT", "UDINT", "DWORD", "REAL",
+                                        "LINT", "ULINT", "LWORD", "LREAL"}))});
+      size = numbers.back().end();
+    } else {
+      size += part.integer(0, kMaxCouplerBytes);
+    }
+    if (size > kMaxCouplerBytes) part.expected(fmt::format("at most {} bytes", kMaxCouplerBytes));
+  }
+  return size;
+}
+
 ProfinetSubmodule read_submodule(const Value& value) {
   const Table table = value.table(
       {"api", "slot", "subslot", "module_id", "submodule_id", "inputs", "outputs", "records"});
@@ -42,9 +60,8 @@ ProfinetSubmodule read_submodule(const Value& value) {
   submodule.submodule_id = table.require("submodule_id").integer(0, UINT32_MAX);
   if (const auto api = table.find("api")) submodule.api = api->integer(0, UINT32_MAX);
   if (const auto place = table.find("subslot")) submodule.subslot = place->integer(1, kLastSubslot);
-  if (const auto size = table.find("inputs")) submodule.inputs = size->integer(0, kMaxCouplerBytes);
-  if (const auto size = table.find("outputs"))
-    submodule.outputs = size->integer(0, kMaxCouplerBytes);
+  submodule.inputs = read_data(table.list("inputs"), submodule.input_numbers);
+  submodule.outputs = read_data(table.list("outputs"), submodule.output_numbers);
   for (const Value& record : table.list("records"))
     submodule.records.push_back(read_record(record));
   return submodule;

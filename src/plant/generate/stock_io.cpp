@@ -59,12 +59,12 @@ submodules = [
   {{ slot = 0, module_id = 1, submodule_id = 1 }},
   {{ slot = 0, subslot = 0x8000, module_id = 1, submodule_id = 2 }},
   {{ slot = 0, subslot = 0x8001, module_id = 1, submodule_id = 3 }},
-  {{ slot = 1, module_id = 0x1{3:03X}, submodule_id = 1, inputs = {3} }},
-  {{ slot = 2, module_id = 0x2{4:03X}, submodule_id = 1, outputs = {4}, records = [{{ index = 128, data = [1, 0] }}] }},
+  {{ slot = 1, module_id = 0x1{3:03X}, submodule_id = 1, inputs = ["WORD", {5}] }},
+  {{ slot = 2, module_id = 0x2{4:03X}, submodule_id = 1, outputs = [{6}, "WORD"], records = [{{ index = 128, data = [1, 0] }}] }},
 ]
 )",
                      ++stations_, next_ip(), format_duration(cycle_at(period)), size.inputs,
-                     size.outputs);
+                     size.outputs, size.inputs - 2, size.outputs - 2);
 }
 
 std::string StockIo::keys_of(const DrawnController& controller) const {

@@ -14,63 +14,49 @@ namespace {
 constexpr Duration kTick{31'250};
 constexpr std::size_t kMostRecordBytes = 1U << 20;
 
-std::size_t size_of(pugi::xml_node item) {
-  static const std::map<std::string_view, std::size_t> kSizes{
-      {"Boolean", 1},
-      {"Integer8", 1},
-      {"Unsigned8", 1},
-      {"Integer16", 2},
-      {"Unsigned16", 2},
-      {"Integer32", 4},
-      {"Unsigned32", 4},
-      {"Integer64", 8},
-      {"Unsigned64", 8},
-      {"Float32", 4},
-      {"Float64", 8},
-      {"Float32+Unsigned8", 5},
-      {"Float32+Status8", 5},
-      {"Unsigned8+Unsigned8", 2},
-      {"OctetString2+Unsigned8", 3},
-      {"Unsigned16_S", 2},
-      {"Integer16_S", 2},
-      {"Unsigned8_S", 1},
-      {"Date", 7},
-      {"TimeOfDay with date indication", 6},
-      {"TimeOfDay without date indication", 4},
-      {"TimeDifference with date indication", 6},
-      {"TimeDifference without date indication", 4},
-      {"NetworkTime", 8},
-      {"NetworkTimeDifference", 8},
-      {"TimeStamp", 12},
-      {"TimeStampDifference", 12},
-      {"TimeStampDifferenceShort", 8},
-      {"N2", 2},
-      {"N4", 4},
-      {"V2", 2},
-      {"L2", 2},
-      {"R2", 2},
-      {"T2", 2},
-      {"T4", 4},
-      {"D2", 2},
-      {"E2", 2},
-      {"C4", 4},
-      {"X2", 2},
-      {"X4", 4},
-      {"Unipolar2.16", 2},
-      {"F_MessageTrailer4Byte", 4},
-      {"F_MessageTrailer5Byte", 5}};
-  const std::string_view type = item.attribute("DataType").value();
-  if (const auto known = kSizes.find(type); known != kSizes.end()) return known->second;
+struct Type {
+  std::uint32_t bytes = 0;
+  /// Of the number that it begins with, if that has several.
+  std::uint32_t number = 0;
+};
+
+Type type_of(pugi::xml_node item) {
+  static const std::map<std::string_view, Type> kTypes = [] {
+    std::map<std::string_view, Type> types;
+    const auto add = [&](Type type, std::initializer_list<std::string_view> names) {
+      for (const std::string_view name : names) types[name] = type;
+    };
+    add({1}, {"Boolean", "Integer8", "Unsigned8", "Unsigned8_S"});
+    add({2, 2}, {"Integer16", "Unsigned16", "Integer16_S", "Unsigned16_S", "N2", "V2", "L2", "R2",
+                 "T2", "D2", "E2", "X2", "Unipolar2.16"});
+    add({4, 4}, {"Integer32", "Unsigned32", "Float32", "N4", "T4", "C4", "X4",
+                 "TimeOfDay without date indication", "TimeDifference without date indication"});
+    add({8, 8}, {"Integer64", "Unsigned64", "Float64"});
+    add({5, 4}, {"Float32+Unsigned8", "Float32+Status8"});
+    add({2}, {"Unsigned8+Unsigned8"});
+    add({3}, {"OctetString2+Unsigned8"});
+    add({6}, {"TimeOfDay with date indication", "TimeDifference with date indication"});
+    add({7}, {"Date"});
+    add({8}, {"NetworkTime", "NetworkTimeDifference", "TimeStampDifferenceShort"});
+    add({12}, {"TimeStamp", "TimeStampDifference"});
+    return types;
+  }();
+  const std::string_view name = item.attribute("DataType").value();
+  if (const auto known = kTypes.find(name); known != kTypes.end()) return known->second;
   if (!item.attribute("Length"))
-    throw InputError(fmt::format("vplc does not know the size of a '{}'", type));
-  return whole_number(item, "Length", kMaxProfinetFrameBytes);
+    throw InputError(fmt::format("vplc does not know the size of a '{}'", name));
+  return {whole_number(item, "Length", kMaxProfinetFrameBytes)};
 }
 
-std::uint16_t size_of(pugi::xml_node submodule, const char* direction) {
-  std::size_t bytes = 0;
-  for (const pugi::xml_node item : submodule.child("IOData").child(direction).children("DataItem"))
-    bytes += size_of(item);
-  if (bytes >= kMaxProfinetFrameBytes) throw InputError("it has more data than a frame holds");
+/// Gives its bytes.
+std::uint16_t read_data(pugi::xml_node direction, std::vector<Region>& numbers) {
+  std::uint32_t bytes = 0;
+  for (const pugi::xml_node item : direction.children("DataItem")) {
+    const Type type = type_of(item);
+    if (type.number > 0) numbers.push_back({bytes, type.number});
+    bytes += type.bytes;
+    if (bytes >= kMaxProfinetFrameBytes) throw InputError("it has more data than a frame holds");
+  }
   return bytes;
 }
 
@@ -136,8 +122,8 @@ class Assembly {
     used_.insert(item);
     submodule.api = whole_number(item, "API", UINT32_MAX, 0);
     submodule.submodule_id = whole_number(item, "SubmoduleIdentNumber", UINT32_MAX);
-    submodule.inputs = size_of(item, "Input");
-    submodule.outputs = size_of(item, "Output");
+    submodule.inputs = read_data(item.child("IOData").child("Input"), submodule.input_numbers);
+    submodule.outputs = read_data(item.child("IOData").child("Output"), submodule.output_numbers);
     submodule.records = default_records(item);
     for (const ProfinetRecord& record : submodule.records) record_bytes_ += record.data.size();
     // Each has a status byte.

@@ -85,6 +85,14 @@ Bytes short_circuit(bool has_come) {
   return packed(Big16(0x8000), Big16(0), Big16(has_come ? 0x0800 : 0x1000), Big16(1));
 }
 
+/// Between a frame and the machine, which has each number's low byte first.
+void carry(ByteView from, const std::vector<Region>& numbers, std::uint8_t* to) {
+  copy_bytes(from, to);
+  for (const auto& [first, size] : numbers) {
+    for (std::size_t at = 0; at < size; ++at) to[first + at] = from[first + size - 1 - at];
+  }
+}
+
 const ProfinetStation& station_of(const DeviceMap& map) {
   if (!map.profinet) throw std::logic_error("not a PROFINET station");
   return *map.profinet;
@@ -316,7 +324,8 @@ void Station::consume(Relation& relation, ByteView frame, Instant arrived) {
     if (!at || !each.own || !works(relation, each) ||
         (frame[*at + each.asked.outputs] & kGood) == 0)
       continue;
-    copy_bytes(frame.subspan(*at, each.asked.outputs), &scratch_[starts_[*each.own].second]);
+    carry(frame.subspan(*at, each.asked.outputs), own_[*each.own].output_numbers,
+          &scratch_[starts_[*each.own].second]);
     has_any = true;
   }
   if (!has_any || (trailer.data_status & (kPrimary | kRun)) != (kPrimary | kRun))
@@ -336,7 +345,8 @@ void Station::produce(const Relation& relation, Instant now) {
     if (each.in_inputs.receipt) frame[first + *each.in_inputs.receipt] = kGood;
     if (!each.in_inputs.data) continue;
     const std::size_t at = first + *each.in_inputs.data;
-    copy_bytes(ByteView(scratch_).subspan(starts_[*each.own].first, each.asked.inputs), &frame[at]);
+    carry(ByteView(scratch_).subspan(starts_[*each.own].first, each.asked.inputs),
+          own_[*each.own].input_numbers, &frame[at]);
     frame[at + each.asked.inputs] = kGood;
   }
   const std::uint8_t status =
