@@ -51,7 +51,11 @@ ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
 
 int sendmmsg(int socket, struct mmsghdr* messages, unsigned count, int flags) {
   const struct sockaddr_in* to = messages->msg_hdr.msg_name;
-  if (to && to->sin_port == htons(2222) && unlink(getenv("FREEZE_IF")) == 0) raise(SIGSTOP);
+  const struct iovec* frame = messages->msg_hdr.msg_iov;
+  const int is_profinet =
+      !to && frame->iov_len > 18 && ((uint16_t*)frame->iov_base)[8] == htons(0x8892);
+  if ((is_profinet || (to && to->sin_port == htons(2222))) && unlink(getenv("FREEZE_IF")) == 0)
+    raise(SIGSTOP);
   return syscall(SYS_sendmmsg, socket, messages, count, flags);
 }
 """

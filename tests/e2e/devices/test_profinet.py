@@ -1,0 +1,183 @@
+"""The PROFINET driver and simulated stations, judged by the frames that enter the switch."""
+
+import itertools
+import pathlib
+
+from plant_case import VPLC
+from stock_line import HOSTS, StockLine, disorder_in
+
+PROGRAM = """
+PROGRAM Line
+VAR
+    Back AT %ID0 : ARRAY[0..7] OF UDINT;
+    Out AT %QD0 : ARRAY[0..7] OF UDINT;
+END_VAR
+VAR RETAIN Scans : UDINT; END_VAR
+VAR_TEMP Index : INT; END_VAR
+    Scans := Scans + 1;
+    FOR Index := 0 TO 3 DO
+        Out[2 * Index] := Scans;
+        Out[2 * Index + 1] := Back[2 * Index];
+    END_FOR;
+END_PROGRAM
+"""
+# A station waits for 1.92 s at most.
+CONTROLLER = ('[[controller]]\nname = "line"\nprogram = "line.st"\nperiod = "50ms"\n'
+              'watchdog = "1800ms"\nmodel = "loopback"\n')
+LONGEST_STEP = 61_440
+
+
+def station_table(place, station=None, device_id=2, module_id=5, record_bytes=2):
+    return f"""
+[[controller.device]]
+name = "s{place}"
+inputs_at = {8 * place}
+outputs_at = {8 * place}
+status_at = {100 + place}
+[controller.device.profinet]
+station = "{station or f'station-{place}'}"
+address = "198.18.1.{60 + place}"
+cycle = "16ms"
+vendor_id = 1
+device_id = {device_id}
+[[controller.device.profinet.submodules]]
+slot = 0
+module_id = 1
+submodule_id = 1
+[[controller.device.profinet.submodules]]
+slot = 3
+module_id = {module_id}
+submodule_id = 1
+inputs = 8
+outputs = 8
+records = [{{ index = 1, data = {[7] * record_bytes} }}]
+"""
+
+
+class Stations(StockLine):
+    described = station_table(0, record_bytes=3000)
+    present = described + station_table(1)
+
+    def describe_controllers(self):
+        return CONTROLLER + self.described
+
+    def move_into(self, folder):
+        claim = super().move_into(folder)
+        (folder / "cabinet").mkdir()
+        (folder / "cabinet/plant.toml").write_text(
+            self.plant.read_text().replace(self.described, self.present))
+        for each in (folder, folder / "cabinet"):
+            (each / "line.st").write_text(PROGRAM)
+        return claim
+
+    def start_devices(self):
+        self.cabinet.ip(*(f"address add 198.18.1.{60 + place}/24 dev io" for place in range(4)))
+        self.start_device_program(VPLC, "devices", self.folder / "cabinet/plant.toml", "--port",
+                                  "io", "--faults", self.folder / "faults")
+        _, self.frames = super(StockLine, self).start_device_program(
+            *self.switch.enter, "python3", "-u",
+            pathlib.Path(__file__).parents[1] / "profinet_tap.py")
+        self.logs["valves"] = lambda: [each for each in self.frames() if each["runs"]]
+
+    def wait_for_inputs(self):
+        goal = self.count("valves") + 1
+        self.wait_for(lambda: any(each["echo"] >= goal for each in self.frames()[-1:]), "inputs")
+
+    def alarms(self):
+        return "\n".join(alarm for host in self.status()["hosts"].values()
+                         for alarm in host.get("alarms", []))
+
+    def wait_for_alarm(self, text):
+        self.wait_for(lambda: text in self.alarms(), text)
+
+    def silent(self):
+        return self.status_of("line").get("silent_couplers", [])
+
+    def primary(self):
+        self.wait_until_whole()
+        self.primary_of("line", seat=0)
+        self.wait_for_scans(5)
+        return self.writer()
+
+
+class OneStation(Stations):
+    def suffer(self, fault):
+        (self.folder / "draft").write_text(fault and f"station-0 {fault}\n")
+        (self.folder / "draft").replace(self.folder / "faults")
+
+    def assert_one_connection(self):
+        frames = self.frames()
+        self.assertEqual(len({each["id"] for each in frames}), 1)
+        self.assertEqual([(before, after) for before, after in itertools.pairwise(frames) if not
+                          0 < (after["counter"] - before["counter"]) % 65_536 <= LONGEST_STEP], [])
+
+    def test_one_connection_outlives_every_fault_and_a_woken_primary_sends_nothing(self):
+        for fault in (self.dead, self.frozen, self.frozen_in_a_write, self.cut_from_hosts,
+                      self.cut_from_devices, self.drained):
+            victim = self.primary()
+            with fault(victim):
+                self.wait_for(lambda: self.writer() != victim, f"a writer beside {fault.__name__}")
+                self.wait_for_inputs()
+            self.wait_for_inputs()
+        self.primary()
+        self.assert_one_connection()
+        self.assertEqual([each for each in disorder_in(self.logs["valves"]()) if each[1]["count"]],
+                         [])
+
+    def test_a_diagnosis_is_an_alarm_of_each_primary_and_a_bad_status_trips(self):
+        alarm = "is in ALARM: it serves, but reports slot 3 channel 0: short circuit"
+        self.suffer("short")
+        self.wait_for_alarm(alarm)
+        victim = self.primary()
+        with self.dead(victim):
+            self.wait_for_alarm(alarm)
+            self.assertEqual(self.silent(), [])
+            # The station would end the connection if a successor could not answer its alarms.
+            self.suffer("")
+            self.wait_for(lambda: "line/s0" not in self.alarms(), "the end of the diagnosis")
+        self.suffer("bad")
+        self.wait_for_alarm("is absent: slot 3 marks its inputs as bad")
+        self.wait_for(lambda: self.silent() == ["s0"] and self.count("valves") == 0, "safe values")
+        self.suffer("")
+        self.wait_for_inputs()
+        self.assert_one_connection()
+        self.wait_for(lambda: any("line/s0 reports a module that works again in slot 3"
+                                  in (self.folder / f"{host}.log").read_text() for host in HOSTS),
+                      "the alarm in a log")
+
+        self.suffer("pulled")
+        self.wait_for_alarm("its modules are not as described: slot 3 is empty")
+        self.suffer("")
+        self.wait_until_whole()
+
+    def test_a_deploy_adds_a_station_and_removes_it_with_safe_values(self):
+        def of_second():
+            return [each["count"] for each in self.frames() if each["to"] != first and each["runs"]]
+
+        self.wait_for_inputs()
+        first, text = self.frames()[0]["to"], self.plant.read_text()
+        self.rewrite_plant(text + station_table(1))
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: any(of_second()), "outputs at the second")
+        self.rewrite_plant(text)
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: of_second()[-2:] == [0, 0], "its safe values")
+        self.assertEqual(self.silent(), [])
+
+
+class WrongStations(Stations):
+    described = "".join(map(station_table, range(4)))
+    present = (station_table(0, station="other") + station_table(1, device_id=3)
+               + station_table(2, module_id=6) + station_table(3, record_bytes=4))
+
+    def wait_until_whole(self):
+        self.wait_for_hosts()
+
+    def test_they_get_no_outputs_and_the_alarm_says_what_is_wrong(self):
+        for cause in ("no station on io answers to the name 'station-0'",
+                      "'station-1' is another product: it has vendor_id 0x0001 and device_id 0x0003",
+                      "slot 3 has another module, with the id 0x6",
+                      "slot 3 refuses its parameter record 1: the record has the wrong length"):
+            self.wait_for_alarm(cause)
+        self.assertEqual(self.logs["valves"](), [])
+        self.assertFalse(any(each["count"] for each in self.frames()))
