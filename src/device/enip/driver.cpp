@@ -20,7 +20,6 @@ constexpr int kSafePackets = 2;
 /// Under one scan's lease it sends at most this many packets more than that has whole RPIs.
 constexpr int kMostEarlyPackets = 3;
 constexpr int kInputsPerWatchdog = 3;
-constexpr const char* kQueued = "its inputs wait in a queue on their way";
 
 }  // namespace
 
@@ -201,8 +200,8 @@ Duration Driver::granted_timeout() const {
 void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now) {
   station_->open(now);
   if (is_filtered_) station_->frames().note_filter();
-  link_ =
-      Link{legacy, now, now + patience, now, now, Lag(legacy.input_interval_us * 1us, delay, now)};
+  link_ = Link{legacy, now, now + patience,
+               now,    now, QueueWatch(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
   link_->contested_until = now + watchdog_;
   reading_.is_seamless = false;
@@ -269,10 +268,10 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   link_->has_had_inputs = true;
   link_->readings = std::min(link_->readings + 1, kReadingsToReturn);
   if (proof_.note_inputs(link_->heard_after)) link_->may_hold = 0;
-  judge_lag(now);
+  link_->lag.judge(adapter_.ip, watchdog_, now);
   // No packet in run mode can prove one that is only read until a deploy has added it.
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
-  reading_.steady = link_->readings == kReadingsToReturn && !link_->is_late &&
+  reading_.steady = link_->readings == kReadingsToReturn && !link_->lag.is_late() &&
                     (is_only_read || !proof_.keeps_out());
   if (reading_.steady) proof_.forgo_trial();
   reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
@@ -286,25 +285,11 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   if (link_->readings == kReadingsToReturn) tell_of_service(now);
 }
 
-void Driver::judge_lag(Instant now) {
-  Lag& lag = link_->lag;
-  std::optional<Ping>& ping = link_->ping;
-  while (const std::optional<Ping::Trip> trip = ping ? ping->receive(now) : std::nullopt)
-    lag.hear(trip->least, trip->most, now);
-  if (lag.take_turn(now)) (ping ? *ping : ping.emplace(adapter_.ip)).send(now);
-  if (!lag.is_suspect()) ping.reset();
-  if (lag.is_outdated(now)) {
-    // A new connection measures the delay anew.
-    if (link_->is_late) throw std::runtime_error(kQueued);
-    lag.forget();
-  }
-  link_->is_late = lag.excess() >= (link_->is_late ? watchdog_ / 2 : watchdog_);
-}
-
 void Driver::tell_of_service(Instant now) {
-  const bool is_well = !link_->is_late && proof_.is_proven();
+  const bool is_well = !link_->lag.is_late() && proof_.is_proven();
   if (std::exchange(link_->is_settled, is_well) && is_well) return;
-  const std::string state = link_->is_late ? std::string("absent: ") + kQueued : proof_.state(now);
+  const std::string state =
+      link_->lag.is_late() ? std::string("absent: ") + QueueWatch::kQueued : proof_.state(now);
   if (!state.empty()) listener_.on_state(state);
 }
 

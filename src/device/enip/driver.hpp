@@ -2,9 +2,8 @@
 
 #include "base/io_map.hpp"
 #include "device/driver.hpp"
-#include "device/enip/lag.hpp"
-#include "device/enip/ping.hpp"
 #include "device/enip/proof.hpp"
+#include "device/enip/queue_watch.hpp"
 #include "device/enip/session.hpp"
 #include "device/enip/station.hpp"
 
@@ -62,7 +61,7 @@ class Driver final : public device::Driver, device::Row {
     Instant announce_at;
     /// The next packet's turn. New values may take it early.
     Instant send_at;
-    Lag lag;
+    QueueWatch lag;
     /// Until then, another host may still draw the address away.
     Instant contested_until{};
     /// The Orders::number of its last packet.
@@ -70,15 +69,11 @@ class Driver final : public device::Driver, device::Row {
     /// If its inputs go to a group. It has had the packets up to that one.
     std::shared_ptr<Ear> ear{};
     std::uint64_t heard = 0;
-    /// While there is cause.
-    std::optional<Ping> ping{};
     bool knows_input_number = false;
     /// It may have had outputs, which an idle packet would drop.
     bool has_run = false;
     /// On whichever host.
     bool has_had_inputs = false;
-    /// Its inputs are too late to count.
-    bool is_late = false;
     int readings = 0;
     /// All is well, and the listener has been told so.
     bool is_settled = false;
@@ -106,7 +101,6 @@ class Driver final : public device::Driver, device::Row {
   void overhear(Instant now);
   bool on_frame(const device::Frame& frame, Instant after, Instant now) override;
   void take(const Inputs& inputs, Instant came_at, Instant now);
-  void judge_lag(Instant now);
   void tell_of_service(Instant now);
   void send(Instant now);
   void on_sent(Instant ended) override;

@@ -175,9 +175,11 @@ void Driver::take_grant(Instant now) {
 
 void Driver::link_up(const Legacy& legacy, Duration patience, Instant now) {
   link_.emplace(
-      Link{legacy, Reports(station_, ip_),
+      Link{legacy, Reports(station_, ip_), enip::QueueWatch(kTick, Duration(), now),
            blank_outputs(legacy.station, station_.controller_mac, legacy.output_id, outputs_), now,
            now + patience, now, now + watchdog_});
+  // They may have waited in a queue from the first.
+  link_->lag.inherit(watchdog_ + enip::Lag::kSlack, now);
   reading_.written = Writing::nothing;
   silent_since_ = now + station_.cycle;
 }
@@ -225,13 +227,18 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
   if (step == 0 || step > kLongestStep) return false;
   link_->input_counter = inputs->counter;
   link_->heard_after = std::max(link_->heard_after, after);
-  silent_since_ =
-      std::clamp(now - frame.age, std::min(link_->heard_after, now), now) + station_.cycle;
+  const Instant came_at = std::clamp(now - frame.age, std::min(link_->heard_after, now), now);
+  link_->lag.note(step, came_at);
+  silent_since_ = came_at + station_.cycle;
   if (link_->announce_at != kNever) {
     link_->announce_at = now < link_->contested_until ? silent_since_ + station_.cycle : kNever;
   }
   link_->fails_at = now + (link_->is_ready ? watchdog_ : kPatienceForFirstInputs);
-  if (link_->is_ready) take(*inputs, now);
+  try {
+    if (link_->is_ready) take(*inputs, now);
+  } catch (const std::runtime_error& error) {
+    fail(error.what(), now);
+  }
   return true;
 }
 
@@ -249,6 +256,7 @@ bool Driver::take_alarm(const Envelope& frame, Instant now) {
 }
 
 std::string Driver::fault_in(const Inputs& inputs, Instant now) const {
+  if (link_->lag.is_late()) return enip::QueueWatch::kQueued;
   if (!inputs.is_valid) return "it marks all its inputs as invalid";
   if (const ProfinetSubmodule* const bad = inputs.bad_provider)
     return name_place(bad->slot, bad->subslot) + " marks its inputs as bad";
@@ -259,6 +267,7 @@ std::string Driver::fault_in(const Inputs& inputs, Instant now) const {
 
 void Driver::take(const Inputs& inputs, Instant now) {
   Link& link = *link_;
+  link.lag.judge(ip_, watchdog_, now);
   link.reports.note_problem(inputs.has_problem);
   const bool takes_outputs = inputs.bad_consumer == nullptr;
   if (takes_outputs && link.has_run) link.receipts_owed_from = Instant::min();
@@ -275,8 +284,8 @@ void Driver::take(const Inputs& inputs, Instant now) {
   link.may_serve = is_good && (link.may_serve || reading_.steady);
   if (trips) listener_.on_failure(true);
   has_judged_ = has_judged_ || link.may_serve || trips;
-  reading_.began =
-      std::min(link.heard_after, reading_.written == Writing::nothing ? kNever : sent_at_);
+  reading_.began = std::min({link.heard_after, now - link.lag.excess(),
+                             reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link.heard_after < link.clear_from || !takes_outputs;
   if (link.heard_after >= link.clear_from) reading_.is_reopened = true;
   if (is_good || has_judged_) listener_.on_reading(reading_);

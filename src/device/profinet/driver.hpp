@@ -2,6 +2,7 @@
 
 #include "base/io_map.hpp"
 #include "device/driver.hpp"
+#include "device/enip/queue_watch.hpp"
 #include "device/profinet/cyclic.hpp"
 #include "device/profinet/reports.hpp"
 #include "device/profinet/search.hpp"
@@ -54,6 +55,7 @@ class Driver final : public device::Driver, device::Row {
   /// An open connection.
   struct Link : Legacy {
     Reports reports;
+    enip::QueueWatch lag;
     Bytes frame;
     /// Its newest inputs came after this.
     Instant heard_after;

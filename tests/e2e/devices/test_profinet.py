@@ -2,6 +2,8 @@
 
 import itertools
 import pathlib
+import shutil
+import subprocess
 
 from plant_case import VPLC
 from stock_line import HOSTS, StockLine, disorder_in
@@ -76,7 +78,8 @@ class Stations(StockLine):
                                   "io", "--faults", self.folder / "faults")
         _, self.frames = super(StockLine, self).start_device_program(
             *self.switch.enter, "python3", "-u",
-            pathlib.Path(__file__).parents[1] / "profinet_tap.py")
+            pathlib.Path(__file__).parents[1] / "profinet_tap.py", self.folder / "capture")
+        self.wait_for((self.folder / "capture").exists, "the tap")
         self.logs["valves"] = lambda: [each for each in self.frames() if each["runs"]]
 
     def wait_for_inputs(self):
@@ -135,6 +138,7 @@ class OneStation(Stations):
             # The station would end the connection if a successor could not answer its alarms.
             self.suffer("")
             self.wait_for(lambda: "line/s0" not in self.alarms(), "the end of the diagnosis")
+        self.primary()
         self.suffer("bad")
         self.wait_for_alarm("is absent: slot 3 marks its inputs as bad")
         self.wait_for(lambda: self.silent() == ["s0"] and self.count("valves") == 0, "safe values")
@@ -149,6 +153,35 @@ class OneStation(Stations):
         self.wait_for_alarm("its modules are not as described: slot 3 is empty")
         self.suffer("")
         self.wait_until_whole()
+        self.check_with_tshark()
+
+    def check_with_tshark(self):
+        def dissect(which, field):
+            return subprocess.run(
+                ["tshark", "-r", self.folder / "capture", "-Y", which, "-Tfields", f"-e{field}"],
+                capture_output=True, text=True, check=True).stdout
+
+        if not shutil.which("tshark"):
+            self.skipTest("tshark is not installed")
+        self.assertEqual(dissect("_ws.malformed || pn_rt && _ws.expert.severity >= warning"
+                                 " || dcerpc && _ws.expert.severity >= warning", "_ws.col.Info"), "")
+        said = dissect("eth.src[0:2] == 76:70 || ip.dst == 198.18.1.60", "_ws.col.Info")
+        for kind in ("Ident Req", "Set Req", "Connect request", "Index:(0x1), 3000 bytes",
+                     "Command: ParameterEnd", "Application Ready.rsp", "Read Implicit request",
+                     "(Valid,Primary,Ok,Run)", "(Valid,Primary,Ok,Stop)", "ACK-RTA", "Alarm Ack",
+                     "ERR-RTA"):
+            self.assertIn(kind, said)
+
+    def test_inputs_that_wait_in_a_queue_do_not_count_until_it_has_gone(self):
+        queue = [*self.cabinet.enter, "tc", "qdisc"]
+        self.wait_for_inputs()
+        # The station needs 32 kbit/s.
+        subprocess.run([*queue, *"add dev io root tbf rate 16kbit burst 200 limit 1000000".split()],
+                       check=True)
+        self.wait_for(lambda: self.silent() == ["s0"] and self.count("valves") == 0, "safe values")
+        self.wait_for_alarm("wait in a queue")
+        subprocess.run([*queue, *"del dev io root".split()], check=True)
+        self.wait_for_inputs()
 
     def test_a_deploy_adds_a_station_and_removes_it_with_safe_values(self):
         def of_second():
