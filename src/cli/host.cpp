@@ -117,14 +117,18 @@ Duration time_between_looks(const plant::Plant& plant) {
 }
 
 /// Until the host is asked to stop, or is removed from the plant.
-void keep_log(host::EventLog& log, history::Recorder& recorder, std::span<ServerAlarm> alarms,
-              host::Host& host, const deploy::Installer& installer,
+void keep_log(host::EventLog& log, history::History& history, history::Recorder& recorder,
+              std::span<ServerAlarm> alarms, host::Host& host, const deploy::Installer& installer,
               std::shared_ptr<const plant::Plant>& logged_plant, StopGate& gate) {
   Instant read_keys_at;
   Duration pause = time_between_looks(*installer.plant());
   for (std::uint64_t logged = 0; !gate.opens_within(pause); recorder.look(log.update())) {
     os::refresh_time_zone();
     for (ServerAlarm& alarm : alarms) alarm.follow(recorder);
+    for (const auto& [controller, text] : host::DeviceTroubles::take_reports()) {
+      history.record({{.kind = "device_report", .controller = controller, .message = text}},
+                     "device_report " + controller);
+    }
     if (installer.dismissed()) return log.write("removed");
     if (os::now() >= read_keys_at) {
       read_keys_at = os::now() + kReadKeysEvery;
@@ -222,7 +226,7 @@ int run() {
   const std::jthread converger = deploy::converge(installer);
 
   std::shared_ptr<const plant::Plant> logged_plant;
-  keep_log(log, recorder, alarms, host, installer, logged_plant, gate);
+  keep_log(log, history, recorder, alarms, host, installer, logged_plant, gate);
   // A pulse must end while its controller still runs.
   publisher.end();
   const bool vacated = vacate(host);

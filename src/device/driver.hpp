@@ -20,7 +20,7 @@ class Listener {
   virtual void on_failure(bool was_connected) = 0;
   /// For the log, and often the same again. It ends a sentence that begins "The device is".
   virtual void on_state(const std::string& state) = 0;
-  /// For the log. It ends a sentence that begins "The device reports".
+  /// For the log and the history. It ends a sentence that begins "The device reports".
   virtual void on_event(const std::string& /*event*/) {}
 };
 

@@ -27,6 +27,7 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"takeover", "warning", "taken over", true},
     {"handover", "info", "handed over", true},
     {"healed", "info", "got other seats", true},
+    {"device_report", "warning", "had reports from devices", true},
     {"degraded", "warning"},
     {"protected", "info"},
     {"stops_with_rack", "warning", "would stop with one rack"},

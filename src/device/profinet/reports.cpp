@@ -9,7 +9,7 @@ constexpr Duration kBetweenAnswers = 100ms;
 constexpr int kMostAnswers = 6;
 constexpr Duration kBetweenReads = 250ms;
 constexpr Duration kLastRepeatOfReady = 5s;
-/// The log takes one alarm in this time, after a burst of twenty.
+/// The history takes one alarm in this time, after a burst of twenty.
 constexpr Duration kPerLine = 1s;
 constexpr Duration kBurst = 20 * kPerLine;
 

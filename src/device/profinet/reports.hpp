@@ -18,7 +18,7 @@ class Reports {
   }
   /// Keeps the start-up's caller for some seconds, and makes its own calls with that.
   void adopt(Caller caller, Instant now);
-  /// False if it is no news, or if the log has had enough of them for now.
+  /// False if it is no news, or if the history has had enough of them for now.
   bool take(Alarm alarm, Instant now);
   /// As the cyclic frames say.
   void note_problem(bool has_problem) {

@@ -157,6 +157,8 @@ void DeviceTask::tell(const IoMap& io, std::size_t device, const std::string& st
 
 void DeviceTask::tell_event(const IoMap& io, std::size_t device, const std::string& event) {
   os::log(fmt::format("{}/{} reports {}", controller_, io.couplers[device].name, event));
+  troubles_.add(
+      {controller_, fmt::format("coupler {} reports {}", io.couplers[device].name, event)});
 }
 
 bool DeviceTask::prepare(std::size_t device, Instant now) {

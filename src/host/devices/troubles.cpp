@@ -2,17 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
-#include <vector>
+#include <utility>
 
 namespace vplc::host {
 namespace {
 
 constexpr std::size_t kMostNamed = 5;
+constexpr std::size_t kMostReports = 10'000;
 
 struct Board {
   std::mutex mutex;
   std::map<const DeviceTroubles*, std::map<std::size_t, std::string>> troubles;
+  std::vector<DeviceTroubles::Report> reports;
 };
 
 Board& board() {
@@ -33,11 +36,19 @@ void DeviceTroubles::set(std::size_t device, std::string text) {
 }
 
 void DeviceTroubles::publish() {
-  if (!has_news_) return;
+  if (!has_news_ && reports_.empty()) return;
   const std::unique_lock lock(board().mutex, std::try_to_lock);
   if (!lock) return;
   board().troubles[this] = own_;
   has_news_ = false;
+  if (board().reports.size() < kMostReports)
+    std::ranges::move(reports_, std::back_inserter(board().reports));
+  reports_.clear();
+}
+
+std::vector<DeviceTroubles::Report> DeviceTroubles::take_reports() {
+  const std::scoped_lock lock(board().mutex);
+  return std::exchange(board().reports, {});
 }
 
 std::string DeviceTroubles::alarm() {

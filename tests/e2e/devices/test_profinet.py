@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 from plant_case import VPLC
-from stock_line import HOSTS, StockLine, disorder_in
+from stock_line import StockLine, disorder_in
 
 PROGRAM = """
 PROGRAM Line
@@ -145,9 +145,8 @@ class OneStation(Stations):
         self.suffer("")
         self.wait_for_inputs()
         self.assert_one_connection()
-        self.wait_for(lambda: any("line/s0 reports a module that works again in slot 3"
-                                  in (self.folder / f"{host}.log").read_text() for host in HOSTS),
-                      "the alarm in a log")
+        self.wait_for(lambda: "coupler s0 reports a module that works again in slot 3"
+                      in self.run_vplc("events", self.plant, "--each").stdout, "the event")
 
         self.suffer("pulled")
         self.wait_for_alarm("its modules are not as described: slot 3 is empty")
