@@ -43,7 +43,7 @@ The first guess after that was that all takeovers failed, since the sample's ech
 | A bad status | The station trips, and the connection stays | A new connection would drop the outputs to the fault action, and hide the diagnosis that says why |
 | A module that is plugged | A new connection | Parameters for one module need a second start-up, for a station that is out of service anyway |
 | The end of a connection | An error frame | `Release` needs the connection's UUID, which is 16 of the 40 bytes that a successor gets |
-| A standby's test of its way | Ping | DCP's Identify goes to every station of the network, 2,400 times a second in a large plant. For Get, p-net serves one MAC address at a time. So no test shows whether a standby's port passes the second MAC address |
+| A standby's test of its way | Ping | DCP's Identify goes to every station of the network, and routine tests would send some thousands a second in a large plant. For Get, p-net serves one MAC address at a time. So no test shows whether a standby's port passes the second MAC address |
 
 The input frames' id is drawn for each connection. A successor that has inherited an ended connection then hears nothing, and never takes the inputs of a later one whose modules it has not checked.
 

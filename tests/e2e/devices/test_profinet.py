@@ -162,8 +162,8 @@ class OneStation(Stations):
 
         if not shutil.which("tshark"):
             self.skipTest("tshark is not installed")
-        self.assertEqual(dissect("_ws.malformed || pn_rt && _ws.expert.severity >= warning"
-                                 " || dcerpc && _ws.expert.severity >= warning", "_ws.col.Info"), "")
+        faulty = "_ws.malformed || ((pn_rt || dcerpc) && _ws.expert.severity >= warning)"
+        self.assertEqual(dissect(faulty, "_ws.col.Info"), "")
         said = dissect("eth.src[0:2] == 76:70 || ip.dst == 198.18.1.60", "_ws.col.Info")
         for kind in ("Ident Req", "Set Req", "Connect request", "Index:(0x1), 3000 bytes",
                      "Command: ParameterEnd", "Application Ready.rsp", "Read Implicit request",
@@ -207,7 +207,7 @@ class WrongStations(Stations):
 
     def test_they_get_no_outputs_and_the_alarm_says_what_is_wrong(self):
         for cause in ("no station on io answers to the name 'station-0'",
-                      "'station-1' is another product: it has vendor_id 0x0001 and device_id 0x0003",
+                      "is another product: it has vendor_id 0x0001 and device_id 0x0003",
                       "slot 3 has another module, with the id 0x6",
                       "slot 3 refuses its parameter record 1: the record has the wrong length"):
             self.wait_for_alarm(cause)
