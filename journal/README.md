@@ -38,4 +38,4 @@ Each file here is one decision: the problem, every option that was tried with it
 | Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [simulated devices](device-simulator.md), [the audit](audit.md) |
 | | Tests wait for conditions, and CI starves no plant | [Steady tests](steady-tests.md), [CI in phases](ci-in-phases.md), [tests that changed](changed-tests.md) |
 
-[The index of bugs](bugs/README.md) lists each bug by state and area. The `.patch` files are designs that were built and measured, and lost to another.
+[The index of bugs](bugs/README.md) lists each bug by state and area, and [one page](found-scripts-0.8.0.md) traces the testers' scripts that do not pass. The `.patch` files are designs that were built and measured, and lost to another.

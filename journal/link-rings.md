@@ -39,5 +39,5 @@ I meant to delete them. A ring of vital links that 0.7.0 has deployed must then 
 A member on 0.7.0 would also wait for rehearsals that never come. So they stay, and need no gate, since only a ring reaches them.
 
 The refusal is in check and deploy, as that of vital links on two hosts is. It is not in the reader, because every command reads the description, also beside a stored ring.
-Hosts that start from files refuse one too, under the rules of 0.8, and `vplc upgrade` lists a stored one. To delete rehearsals, a later release must have its upgrade demand a deploy of each stored ring.
+Hosts that start from files refuse one too, under the rules of 0.8, and `vplc upgrade` lists a stored one. [No start of such a ring can be right](bugs/ring-passes-on-a-rehearsed-value.md#why-no-start-can-be-right) in every case. To delete rehearsals, a later release must have its upgrade demand a deploy of each stored ring.
 That removes `Exchange::rehearse`, the marks in `wire::Origin::halt`, and the `ring` of feeds, senders and controllers.

@@ -54,10 +54,14 @@ class RingCase(PlantCase):
     def restart_ring(self, *armed):
         """Those that are armed send the time of their first scan after the stop."""
         self.up()
+        self.restart_line(*((name, "Armed") for name in armed))
+
+    def restart_line(self, *tags):
+        """Each pair of a controller and a tag is set during the stop."""
         self.run_vplc("stop", self.plant, "line")
         self.wait_for_state("stopped")
-        for name in armed:
-            self.run_vplc("write", self.plant, name, "Armed", "TRUE")
+        for name, tag in tags:
+            self.run_vplc("write", self.plant, name, tag, "TRUE")
         self.let_cell_scan(35)
         self.run_vplc("start", self.plant, "line")
         self.wait_for_state("protected")
@@ -65,3 +69,6 @@ class RingCase(PlantCase):
 
     def total(self, tag):
         return sum(self.read(name, tag) for name in self.controllers)
+
+    def is_set(self, name, tag):
+        return self.run_vplc("read", self.plant, name, tag).stdout.strip() == "TRUE"

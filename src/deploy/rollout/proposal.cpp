@@ -17,6 +17,7 @@
 #include "deploy/plan/relinking.hpp"
 #include "deploy/plan/seat_count.hpp"
 #include "deploy/revision/ancestry.hpp"
+#include "deploy/revision/last_change.hpp"
 #include "deploy/revision/program_copy.hpp"
 #include "plant/description/unwired.hpp"
 
@@ -58,20 +59,6 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
   return std::move(files.revision);
 }
 
-/// As one that holds a controller, gives a consent, or closes seats for a deploy that then failed.
-bool changes_nothing(const Revision& revision, const Revision& before) {
-  const auto hosts = [](const auto& each) { return each.second.preferred(); };
-  return revision.description == before.description && revision.controllers == before.controllers &&
-         std::ranges::equal(revision.placements, before.placements, {}, hosts, hosts);
-}
-
-/// Whether a deploy has begun since `settled`, and broken off.
-bool is_midway(const Revision& newest, const Revision& settled) {
-  const auto is_closed = [](const auto& each) { return each.second.closed != 0; };
-  return newest.number != settled.number &&
-         (newest.released != settled.released || std::ranges::any_of(newest.placements, is_closed));
-}
-
 /// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
 /// else the one before the last change.
 std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, bool undo) {
@@ -84,12 +71,8 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
   }
   if (undo && goal == 0)
     throw std::runtime_error("the last deploy was no rollback, so there is none to undo");
-  Revision last = newest;
-  while (last.number > 1) {
-    Revision before = archive.get(last.number - 1);
-    if (!changes_nothing(last, before)) break;
-    last = std::move(before);
-  }
+  const Revision last =
+      last_change(newest, [&](std::uint64_t number) { return archive.get(number); });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {
     fmt::print(stderr, "vplc: this undoes revision {}, by {} at {}\n", last.number, last.user,

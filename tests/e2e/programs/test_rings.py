@@ -19,6 +19,19 @@ class RingTest(RingCase):
         self.assertGreater(self.total("Changes"), 0)
         self.assertEqual(self.total("Early"), 0)
 
+    def test_a_guard_that_opened_in_the_stop_is_not_clear_by_way_of_an_echo(self):
+        (self.folder / "line.st").write_text("""PROGRAM Member
+            VAR Sent, Got, Echoes, Open : BOOL; Unguarded : DINT; END_VAR
+            IF Echoes THEN Sent := Got; ELSE Sent := NOT Open; END_IF;
+            IF Got AND Open THEN Unguarded := Unguarded + 1; END_IF; END_PROGRAM""")
+        self.up()
+        self.run_vplc("write", self.plant, "cell", "Echoes", "TRUE")
+        self.let_cell_scan(5)
+        self.wait_for(lambda: self.is_set("line", "Got"), "the echo")
+        self.restart_line(("line", "Open"))
+        self.assertFalse(self.is_set("line", "Got"))
+        self.assertEqual(self.total("Unguarded"), 0)
+
     def states_after_start(self, statements):
         (self.folder / "line.st").write_text(
             f"PROGRAM Member VAR Sent, Got, Ratio, Scans : INT; END_VAR {statements} END_PROGRAM")
