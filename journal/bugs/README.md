@@ -122,7 +122,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 755
+## Closed: 756
 
 ### Access
 
@@ -775,6 +775,7 @@
 - [A start on a full disk cast doubt on the next, and a drill wiped the tally](tally-doubts-a-sound-log.md)
 - [A thawed, deposed owner overwrote a newer disk](thawed-owner-overwrites-newer-disk.md)
 - [Writes are lost if two disks go back](two-disks-go-back.md)
+- [The simulator reported a lost write and a wrong time, and both were false](two-false-findings-of-the-simulator.md)
 - [The repeat of a write that a forced resume undid stays `unknown`](undone-write-stays-unknown.md)
 - [`vplc up` begins afresh if its volume is not mounted](up-formats-an-unmounted-volume.md)
 - [With whole images, a disk that is slower than a period confirms no write](whole-images-confirm-no-write.md)

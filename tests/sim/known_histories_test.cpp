@@ -16,6 +16,16 @@ TEST(Storm, SeatsThatAllSayLostWithNoHopeDoNotGoOn) {
   EXPECT_THAT(run_history(family_named("vital"), 97101699).failures, IsEmpty());
 }
 
+// two-false-findings-of-the-simulator.md
+TEST(Upheaval, AResumeBesideASilentHostNeedNotHaveWhatThatAloneAnswered) {
+  EXPECT_THAT(run_history(family_named("upheaval"), 7100259).failures, IsEmpty());
+}
+
+// two-false-findings-of-the-simulator.md
+TEST(Rubato, ALateScanJustBeforeAShorterPeriodIsNoWrongTime) {
+  EXPECT_THAT(run_history(family_named("rubato"), 7100346).failures, IsEmpty());
+}
+
 // failed-resume-ends-a-claim.md
 TEST(KnownBugStorm, AResumeThatFailsLeavesTheCopiesToGoOn) {
   const History history = run_history(family_named("vital"), 38001566);

@@ -72,8 +72,9 @@ class Auditor {
   }
   /// So many disks may have lost what they had confirmed.
   void excuse_lost_writes(std::size_t disks) { failed_disks_ = std::max(failed_disks_, disks); }
-  /// An operator restarted the controller from this cycle's state.
-  void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced);
+  /// An operator restarted the controller from this cycle's state. A host that the resume `spared`
+  /// may have been alone with a command, which is answered as on one disk.
+  void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced, bool spared = false);
   [[nodiscard]] std::uint32_t resumes() const { return resumes_; }
 
   /// Notes `failure` unless `condition` holds, and returns the condition.

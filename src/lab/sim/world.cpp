@@ -245,23 +245,23 @@ bool World::resume(std::uint32_t controller, bool force, Duration limit) {
   // knows better and insists, which excuses no lost write while one of its disks is sound.
   const bool is_reshaped = layout_.get() != &setup_.plant;
   bool insists = false;
-  const Call restart{controller,
-                     [&](replica::Request& request) {
-                       request.kind = replica::Request::Kind::restart;
-                       request.off_posts = off_posts;
-                       request.force = std::exchange(insists, false) || force;
-                     },
-                     3s,
-                     [&](Outcome outcome, const replica::Request& request) {
-                       const bool gives_up =
-                           force || (request.force && auditor_.may_lack_both_disks(controller));
-                       if (outcome == Outcome::done)
-                         auditor_.resumed(controller, request.scan.cycle, gives_up);
-                       // This operator declares silent couplers off, even if they are only cut off.
-                       if (outcome == Outcome::silent_couplers) off_posts |= request.silent_posts;
-                       insists = is_reshaped && outcome == Outcome::state_on_lost_disks;
-                       is_stopped = outcome == Outcome::done && request.begins_stopped();
-                     }};
+  const Call restart{
+      controller,
+      [&](replica::Request& request) {
+        request.kind = replica::Request::Kind::restart;
+        request.off_posts = off_posts;
+        request.force = std::exchange(insists, false) || force;
+      },
+      3s,
+      [&](Outcome outcome, const replica::Request& request) {
+        const bool gives_up = force || (request.force && auditor_.may_lack_both_disks(controller));
+        if (outcome == Outcome::done)
+          auditor_.resumed(controller, request.scan.cycle, gives_up, request.silent_seats != 0);
+        // This operator declares silent couplers off, even if they are only cut off.
+        if (outcome == Outcome::silent_couplers) off_posts |= request.silent_posts;
+        insists = is_reshaped && outcome == Outcome::state_on_lost_disks;
+        is_stopped = outcome == Outcome::done && request.begins_stopped();
+      }};
   const auto starts_at = [&](std::uint32_t seat_host) {
     const auto succeeds = [&] { return call(seat_host, restart) == Outcome::done; };
     return hosts_[seat_host]->responsive() && (succeeds() || (insists && succeeds()));

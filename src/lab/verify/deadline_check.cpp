@@ -209,7 +209,9 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
                   to_ms(passed), to_ms(wall), describe(scan.id));
     }
   }
-  pace_ = {arrived, scan.time, scan.run, case_.period};
+  // A late scan's outputs can arrive after the next scan has shortened the period.
+  pace_ = {arrived, scan.time, scan.run,
+           case_.period_in({arrived - case_.longest_period(), arrived})};
 }
 
 void DeadlineCheck::add_final_gaps(Instant end, std::optional<Duration> after_halt) {
