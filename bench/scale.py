@@ -25,11 +25,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 VPLC = os.environ.get("VPLC", str(Path(__file__).parents[1] / "build" / "vplc"))
-STEPS = ("status", "rack", "one", "all")
+STEPS = ("calm", "status", "rack", "one", "all")
 HEADINGS = " SECONDS PEAKS_GB      MB  MOST_MB  THREADS   CPU_S  CONNECTIONS  DISK_MB  WRITES"
 HEADINGS += "    BUSY    DISK  STOLEN"
 SECONDS_DEAD = 10
 SECONDS_CALM = 5
+SECONDS_TO_SETTLE = 15
 SECONDS_TO_MOVE_HOME = 50
 
 
@@ -205,6 +206,10 @@ def run_whole(plant: Plant, options: argparse.Namespace) -> None:
             plant.start(*plant.fields, *plant.racks)
             plant.wait_until_whole()
     plant.rest()
+    if "calm" in options.steps:
+        time.sleep(SECONDS_TO_SETTLE)
+        for _ in range(2):
+            plant.rest()
     for _ in range(5 if "status" in options.steps else 0):
         with plant.step("status"):
             plant.vplc("status", may_fail=True)
@@ -241,9 +246,10 @@ def run_alone(plant: Plant) -> None:
         plant.start(host)
         wait_for_log("number=1")
     plant.rest()
-    plant.edit("own.st")
-    with plant.step("deploy one"):
-        plant.vplc("deploy")
+    for _ in range(4):
+        plant.edit("own.st")
+        with plant.step("deploy one"):
+            plant.vplc("deploy")
     plant.rest()
     plant.file.write_text(plant.file.read_text() + "# Edited.\n")
     with plant.step("deploy a description"):
