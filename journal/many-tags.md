@@ -60,4 +60,28 @@ The interval equals the period here, so a run's delays depend on the phase betwe
 
 Two of the three seconds are the silence after which a node is replaced. A shorter one would cost needless births of 12 MB each. A deputy that keeps a warm subscription would save the third, for 100 MB on a second host. Neither is built.
 
-Every host holds all exposed tags, which took its peak from 69 to about 120 MB. With the reference load's 174 MB, the node would pass 256 MB.
+## Deploys and memory
+
+A model tester found that [any deploy made devices die](bugs/many-tags-on-busy-hosts.md), and that hosts took up to 560 MB. The runs here are of
+`bench/plant_clients.py mqtt --tags 250000 --controllers 100 --hosts 4 --hot 1 --callers 0 --kills 0 --deploys 3 --array MeasuredValueOfTheSensor`, on two CPUs of a busy machine. Each row is one run, and adds to the one above.
+
+| Change | Devices' deaths | Delay: 99th percentile and last, ms | Hosts' peak: median and most, MB |
+|---|---|---|---|
+| None | **137** | **4,285, 6,059** | 355, 512 |
+| A subscription keeps its streams | 0 | 95, 198 | 346, 467 |
+| Equal lists of exposed tags share their memory | 0 | 238, 374 | 209, 332 |
+| A list takes none while it repeats another, the node has no copy of the names, and an order is dropped once it is sent. Two deploys | 0 | 81, 184 | 146, 247 |
+| The same with three deploys and a death | 0 | 81, 216 | 164, 253 |
+
+**The rule for streams.** A host's stream stays for as long as it is open, even if some of its controllers leave, since a host samples only what it runs. Controllers that come get a second stream. After any failure the two become one, so a host with no place for the second is asked as before.
+Keeping a stream only if its list was the same would have been shorter. But one seat that heals would then interrupt all controllers of two hosts.
+
+Kept streams needed two guards in the sampler, which a new stream had made needless. It chooses its tags again if a rebuild has moved the couplers' inputs, and it gives up a read that a removed seat never answers. Both are from reading the code, and neither has a test.
+
+**Waits grow with the list,** by 2 s for each MB of names. That holds for a host's first line, for a backlog before its stream is opened anew, and for OPC UA before it leaves a host that has stale controllers. None of them keeps a value good: that still ends two intervals, three periods and 1.5 s after its sample was asked for.
+
+OPC UA ran with 249,900 tags on two CPUs, beside ten busy loops of the hosts' priority. Before, it went through all four hosts, had 4 of 15 watched controllers after 24 s, and none from 29 s to the end at 110 s.
+Now it had all after 11 s, and kept its stream through three deploys. In the first, four of the 15 were stale for 2 s. That is one run of each.
+
+**The stream that [stayed stale](outside-check-0.8.0.md#the-repeat-on-df7153f9) is not explained.** Its record is gone, and one run of its seed with these changes passed. The code has two ways to it.
+One is the read that is never answered, if the seat came back before the subscriber's host had seen it go. The other remains: a host that cannot take up one amendment takes up none, so its subscriptions do not ask a stand-in that has become a primary.

@@ -14,8 +14,8 @@
 
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
-- [Many exposed tags go stale on hosts that are short of CPU](many-tags-on-busy-hosts.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
+- [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 
 ### Deploys
@@ -122,7 +122,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 756
+## Closed: 757
 
 ### Access
 
@@ -194,6 +194,7 @@
 - [A large tag stayed `bad_tag` once there was room](large-tag-stays-bad.md)
 - [A `latch` input replayed old levels after a halt](latch-replays-edges-after-halt.md)
 - [A late repeat of a stop stops the controller again](late-repeat-of-a-stop.md)
+- [Many exposed tags went stale on hosts that were short of CPU](many-tags-on-busy-hosts.md)
 - [`vplc write` took `-inf` for an option](minus-inf-taken-for-option.md)
 - [An MQTT command was dropped while a deploy exposed another tag](mqtt-command-is-dropped-in-a-deploy.md)
 - [An MQTT command of 40000 wrote -25536](mqtt-large-number-turns-negative.md)
