@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/raw_bytes.hpp"
@@ -18,22 +19,39 @@ inline bool is_hurried(const replica::Spec& spec) {
 }
 
 inline std::size_t heap_for_copy(const replica::Spec& spec) {
-  // A copy takes a little less than this many times its ledger and image, and so much besides.
-  constexpr std::size_t kPerStateByte = 5;
+  // A copy takes a little less than 4.5 times its ledger and image, and so much besides.
   constexpr std::size_t kPerCopy = 24 << 10;
-  return kPerCopy + kPerStateByte * (replica::kLedgerBytes + spec.initial_image->size());
+  return kPerCopy + (replica::kLedgerBytes + spec.initial_image->size()) * 9 / 2;
 }
 
-/// Enough for a copy at every hurried seat, since any spare may be given one, and for any one more.
+/// Enough for the hurried seats' usual copies, for those that deaths may add, and for any one more.
+/// Any spare may be given a dead host's copy, and keeps that for ten seconds after its return. So
+/// there is room for all that any two hosts had, and for a rack's at their first spares.
 inline std::size_t heap_for_copies(std::span<const replica::Spec> specs) {
-  std::size_t hurried = 0;
+  std::size_t usual = 0;
+  std::size_t as_spare = 0;
+  std::size_t as_first_spare = 0;
   std::size_t largest = 0;
+  std::map<std::uint32_t, std::size_t> by_dead_host;
   for (const replica::Spec& spec : specs) {
     const std::size_t bytes = heap_for_copy(spec);
-    if (is_hurried(spec)) hurried += bytes;
     largest = std::max(largest, bytes);
+    if (!is_hurried(spec)) continue;
+    const replica::SeatPlace& own = spec.seats[spec.seat];
+    (own.usual ? usual : as_spare) += bytes;
+    if (own.usual) continue;
+    if (own.rank <= std::ranges::count_if(spec.seats, &replica::SeatPlace::usual))
+      as_first_spare += bytes;
+    for (const replica::SeatPlace& place : spec.seats)
+      by_dead_host[place.host] += place.usual ? bytes : 0;
   }
-  return largest + hurried;
+  std::size_t most = 0;
+  std::size_t next = 0;
+  for (const auto& [host, bytes] : by_dead_host) {
+    next = std::max(next, std::min(most, bytes));
+    most = std::max(most, bytes);
+  }
+  return usual + std::clamp(most + next, as_first_spare, as_spare) + largest;
 }
 
 /// Maps so much more of the calling thread's heap, and touches next to none of it. To grow a heap

@@ -40,6 +40,34 @@ TEST_F(LaneHeap, HasRoomForACopyAtEverySeatEvenOfTheLastSpare) {
   EXPECT_LT(heap_for_copies(specs), needed * 3 / 2);
 }
 
+TEST_F(LaneHeap, HasRoomForTheCopiesOfAnyTwoDeadHostsButNotForEverySeat) {
+  const plant::Plant plant = generated({.hosts = 30, .controllers = "2ms=200"});
+  const auto image = std::make_shared<const Bytes>(64 << 10);
+  std::vector<replica::Spec> specs;
+  for (const plant::Controller& controller : plant.controllers) {
+    const std::optional<wire::SeatIndex> seat = controller.seat_of(0);
+    if (!seat) continue;
+    specs.push_back({.period = controller.period,
+                     .initial_image = image,
+                     .seats = seat_places(plant, controller),
+                     .seat = *seat});
+  }
+  const std::size_t copies = heap_for_copies(specs) / heap_for_copy(specs.front());
+  EXPECT_LT(copies, specs.size());
+  for (const plant::Host& one : plant.hosts) {
+    for (const plant::Host& other : plant.hosts) {
+      const auto may_hold = [&](const replica::Spec& spec) {
+        return spec.seats[spec.seat].usual ||
+               std::ranges::any_of(spec.seats, [&](const replica::SeatPlace& place) {
+                 return place.usual && (place.host == plant::controller_id(one.name) ||
+                                        place.host == plant::controller_id(other.name));
+               });
+      };
+      ASSERT_GE(copies, std::ranges::count_if(specs, may_hold)) << one.name << other.name;
+    }
+  }
+}
+
 TEST(MapHeap, LeavesCopiesNoNeedToChangeTheAddressSpace) {
   if (heap_in_use() == 0) GTEST_SKIP() << "a sanitizer has replaced the heap";
   os::keep_freed_memory();
