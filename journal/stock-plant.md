@@ -77,8 +77,10 @@ With 1% and with 5% of one host's packets lost for 18 s, neither 90 adapters nor
 
 ## Found and not mended
 
-A model tester saw these, and no test holds them yet.
+A model tester saw this, and no test holds it yet.
 
-- If only the primary stops hearing an adapter's inputs, by multicast or not, the adapter trips and the controller never moves. A drain cures it.
-- An added `stay_safe` adapter whose status never says "run" shows as absent for 12.5 s while it is in service.
 - One start of OpENer set the bit for lost edges once, with no cause found.
+
+## Where the trips come from
+
+The question for a machine of 32 cores: with the excuse of one late packet taken out, how many adapters trip at each size, when (in the start, at a kill, at a return or in calm), and what had stalled just then? And what keeps 9,000 from starting through the switch?

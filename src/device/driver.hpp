@@ -55,6 +55,8 @@ class Driver {
   [[nodiscard]] virtual bool owes_safe_values(Instant /*now*/) const { return false; }
   /// Since when the device has owed it a word, or kNever.
   [[nodiscard]] virtual Instant silent_since() const = 0;
+  /// For a device that sends its inputs unasked: since when an open connection has had none.
+  [[nodiscard]] virtual Instant unheard_since() const { return kNever; }
   /// How many answers were malformed, late or another's.
   [[nodiscard]] virtual std::uint64_t dropped() const = 0;
   /// Each scan replicates this, as of the last reading.

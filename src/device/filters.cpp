@@ -16,7 +16,7 @@ constexpr Duration kRenewEvery = std::chrono::seconds(1);
 constexpr Duration kLookWhileRenewing = std::chrono::milliseconds(20);
 
 /// Returns any obstacle.
-std::string enforce(int interface) try {
+std::string enforce(const os::Descriptor& kernel, int interface) try {
   net::enforce_expiry(interface);
   return "";
 } catch (const std::system_error& error) {
@@ -26,11 +26,11 @@ std::string enforce(int interface) try {
   return fmt::format(
       "{} has no filter for late outputs ({}). That needs CAP_BPF and CAP_NET_ADMIN, and no "
       "ingress qdisc",
-      net::interface_name(interface), error.what());
+      net::interface_name(kernel, interface), error.what());
 }
 
 auto renew_all(const std::vector<std::uint32_t>& addresses,
-               const std::vector<std::function<void()>>& settings) {
+               const std::vector<Filters::Setting>& settings) {
   const sched_param ordinary{};
   sched_setscheduler(0, SCHED_OTHER, &ordinary);
   const os::Descriptor kernel = net::netlink::open();
@@ -40,7 +40,8 @@ auto renew_all(const std::vector<std::uint32_t>& addresses,
     try {
       const std::optional<int> interface = net::interface_towards(kernel, ip);
       if (!interface) continue;
-      if (!obstacles.contains(*interface)) obstacles.emplace(*interface, enforce(*interface));
+      if (!obstacles.contains(*interface))
+        obstacles.emplace(*interface, enforce(kernel, *interface));
       if (!obstacles[*interface].empty()) lapses[ip] = obstacles[*interface];
     } catch (const std::system_error&) {
       continue;  // With no route, nothing is sent either.
@@ -48,7 +49,7 @@ auto renew_all(const std::vector<std::uint32_t>& addresses,
   }
   for (const auto& setting : settings) {
     try {
-      setting();
+      setting(kernel);
     } catch (const std::system_error&) {
       continue;  // The device's silence tells of it.
     }
@@ -58,12 +59,16 @@ auto renew_all(const std::vector<std::uint32_t>& addresses,
 
 }  // namespace
 
-std::optional<std::string> Filters::guard(std::uint32_t ip) {
+const os::Descriptor& Filters::kernel() {
   if (!kernel_) kernel_ = net::netlink::open();
-  const std::optional<int> interface = net::interface_towards(kernel_, ip);
+  return kernel_;
+}
+
+std::optional<std::string> Filters::guard(std::uint32_t ip) {
+  const std::optional<int> interface = net::interface_towards(kernel(), ip);
   if (interface && !interfaces_.contains(*interface)) {
     guarded_.erase(ip);
-    if (std::string obstacle = enforce(*interface); !obstacle.empty()) return obstacle;
+    if (std::string obstacle = enforce(kernel_, *interface); !obstacle.empty()) return obstacle;
     interfaces_.insert(*interface);
   }
   guarded_[ip] = interface.has_value();
@@ -87,7 +92,7 @@ std::shared_ptr<const std::string> Filters::lapse(std::uint32_t ip) {
 
 void Filters::hasten_resends(std::uint32_t ip, std::uint32_t milliseconds) {
   if (!hastened_.insert(ip).second) return;
-  also_renew([=] { net::hasten_resends(net::netlink::open(), ip, milliseconds); });
+  also_renew([=](const os::Descriptor& kernel) { net::hasten_resends(kernel, ip, milliseconds); });
   renew_at_ = Instant::min();
 }
 

@@ -113,7 +113,7 @@ void add_clsact(int interface_index) {
                  .tcm_parent = TC_H_CLSACT},
                 {RTA_LENGTH(sizeof "clsact"), TCA_KIND},
                 {"clsact"}};
-  if (const int error = netlink::order(RTM_NEWQDISC, NLM_F_CREATE, order))
+  if (const int error = netlink::order(netlink::open(), RTM_NEWQDISC, NLM_F_CREATE, order))
     throw std::system_error(error, std::system_category(), "clsact qdisc");
 }
 

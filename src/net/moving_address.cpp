@@ -31,15 +31,15 @@ struct Number {
   std::uint32_t value;
 };
 
-void add(std::uint16_t type, const auto& body, const char* what) {
-  const int error = netlink::order(type, NLM_F_CREATE | NLM_F_EXCL, body);
+void add(const os::Descriptor& kernel, std::uint16_t type, const auto& body, const char* what) {
+  const int error = netlink::order(kernel, type, NLM_F_CREATE | NLM_F_EXCL, body);
   if (error != 0 && error != EEXIST) throw std::system_error(error, std::system_category(), what);
 }
 
 }  // namespace
 
 // ARP has no IP protocol, so it matches neither rule.
-void let_in(std::uint32_t ip, const Route& route) {
+void let_in(const os::Descriptor& kernel, std::uint32_t ip, const Route& route) {
   const struct {
     rtmsg route;
     std::array<Number, 3> numbers;
@@ -49,7 +49,7 @@ void let_in(std::uint32_t ip, const Route& route) {
            .rtm_scope = RT_SCOPE_HOST,
            .rtm_type = RTN_LOCAL},
           {{{RTA_TABLE, kTable}, {RTA_DST, htonl(ip)}, {RTA_OIF, kLoopbackIndex}}}};
-  add(RTM_NEWROUTE, local, "route");
+  add(kernel, RTM_NEWROUTE, local, "route");
   for (const std::uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP}) {
     struct {
       fib_rule_hdr header{.family = AF_INET, .action = FR_ACT_TO_TBL};
@@ -65,7 +65,7 @@ void let_in(std::uint32_t ip, const Route& route) {
     } rule;
     rule.protocol[0] = protocol;
     route.interface.copy(rule.interface.data(), IF_NAMESIZE - 1);
-    add(RTM_NEWRULE, rule, "routing rule");
+    add(kernel, RTM_NEWRULE, rule, "routing rule");
   }
 }
 
@@ -81,7 +81,7 @@ struct __attribute__((packed)) MovingAddress::Arp {
 };
 
 MovingAddress::MovingAddress(std::uint32_t ip, const Route& route) : ip_(ip) {
-  let_in(ip, route);
+  let_in(netlink::open(), ip, route);
   // With a protocol here, `bind` would wait for the kernel to unhook it.
   socket_ =
       os::Descriptor(os::checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),

@@ -11,7 +11,7 @@
 namespace vplc::net {
 
 /// Makes the rules and the route, where they are missing. Throws std::system_error.
-void let_in(std::uint32_t ip, const Route& route);
+void let_in(const os::Descriptor& kernel, std::uint32_t ip, const Route& route);
 
 /// Its end takes the kernel some milliseconds. The rule and its route stay, as the filter does.
 class MovingAddress {

@@ -11,6 +11,7 @@
 
 namespace vplc::net::netlink {
 
+/// To open or close one takes a lock that all of the machine's namespaces share. So keep it.
 inline os::Descriptor open() {
   return os::Descriptor(os::checked(
       socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE), "netlink"));
@@ -26,8 +27,7 @@ void request(int socket, std::uint16_t type, std::uint16_t flags, const Body& bo
 }
 
 /// Has the kernel change something. Returns its error number, or 0.
-int order(std::uint16_t type, std::uint16_t flags, const auto& body) {
-  const os::Descriptor kernel = open();
+int order(const os::Descriptor& kernel, std::uint16_t type, std::uint16_t flags, const auto& body) {
   request(kernel.get(), type, flags | NLM_F_ACK, body);
   struct {
     nlmsghdr header;

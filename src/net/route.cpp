@@ -2,6 +2,7 @@
 
 #include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <array>
 
@@ -46,11 +47,15 @@ std::optional<Hop> hop_towards(const os::Descriptor& kernel, std::uint32_t ip) {
 
 }  // namespace
 
-std::optional<Route> route_to(std::uint32_t ip) {
-  const std::optional<Hop> hop = hop_towards(netlink::open(), ip);
+std::optional<Route> route_to(const os::Descriptor& kernel, std::uint32_t ip) {
+  const std::optional<Hop> hop = hop_towards(kernel, ip);
   if (!hop) return std::nullopt;
-  return Route{hop->interface, interface_name(hop->interface),
+  return Route{hop->interface, interface_name(kernel, hop->interface),
                hop->gateway != 0 ? ntohl(hop->gateway) : ip};
+}
+
+std::optional<Route> route_to(std::uint32_t ip) {
+  return route_to(netlink::open(), ip);
 }
 
 std::optional<int> interface_towards(const os::Descriptor& kernel, std::uint32_t ip) {
@@ -79,13 +84,14 @@ void hasten_resends(const os::Descriptor& kernel, std::uint32_t ip, std::uint32_
           {RTA_LENGTH(2 * sizeof(Word)), RTA_METRICS},
           {RTAX_RTO_MIN, milliseconds},
           {RTAX_LOCK, 1U << RTAX_RTO_MIN}};
-  netlink::order(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_EXCL, order);
+  netlink::order(kernel, RTM_NEWROUTE, NLM_F_CREATE | NLM_F_EXCL, order);
 }
 
-std::string interface_name(int index) {
-  std::array<char, IF_NAMESIZE> name{};
-  if_indextoname(index, name.data());
-  return name.data();
+std::string interface_name(const os::Descriptor& kernel, int index) {
+  ifreq card{};
+  card.ifr_ifindex = index;
+  ioctl(kernel.get(), SIOCGIFNAME, &card);
+  return card.ifr_name;
 }
 
 }  // namespace vplc::net

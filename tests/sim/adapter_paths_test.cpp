@@ -5,16 +5,17 @@ namespace vplc::sim::stock {
 namespace {
 
 constexpr std::uint32_t kAdapters = 16;
+constexpr std::uint32_t kMovingAddress = 0x0A00'00C8;
 
-Line line_of_adapters(std::uint64_t seed = 1) {
-  return Line(seed, kPeriod, [](plant::Controller& controller) {
+Line line_of_adapters(std::uint64_t seed = 1, std::uint32_t originator = 0) {
+  return Line(seed, kPeriod, [=](plant::Controller& controller) {
     IoMap& io = controller.io;
     for (std::uint32_t number = 2; number < kAdapters; ++number) {
       io.couplers.push_back({.inputs = {2 + number, 1}, .watchdog = 6 * kPeriod});
       io.couplers.back().hold_inputs = true;
       io.devices.push_back({.coupler = number, .poll = kPeriod});
     }
-    for (DeviceMap& device : io.devices) device.enip.emplace();
+    for (DeviceMap& device : io.devices) device.enip.emplace().originator = originator;
   });
 }
 
@@ -75,6 +76,66 @@ TEST(AdapterPaths, ThoseThatAreSwitchedOffHideNoCutFromThePrimary) {
     EXPECT_EQ(line.primary(), 1) << "seed " << seed;
     EXPECT_LE(line.longest_gap(), 3) << "seed " << seed;
   }
+}
+
+/// How often the controller has moved in that time.
+int moves_during(Line& line, Duration time) {
+  int moves = 0;
+  for (const Duration end = line.world.now() + time; line.world.now() < end;) {
+    const std::optional<std::uint32_t> before = line.world.primary(0);
+    const auto has_moved = [&] { return line.world.primary(0) && line.world.primary(0) != before; };
+    moves += line.world.run_until(has_moved, end - line.world.now()) ? 1 : 0;
+  }
+  return moves;
+}
+
+TEST(AdapterPaths, APrimaryThatAloneHearsNoInputsHandsOverBeforeAnyTrips) {
+  for (std::uint32_t seed = 1; seed <= kAdapters; ++seed) {
+    Line line = line_of_adapters(seed, kMovingAddress);
+    line.world.run_for(between(line.world.random(), 2s, 5s));
+    for (std::size_t number = 0; number < (seed % 2 == 0 ? 1 : kAdapters); ++number)
+      line.device(number).unheard_by = bit(0);
+    line.world.run_for(200ms);
+    EXPECT_EQ(line.primary(), 1) << "seed " << seed;
+    EXPECT_LE(line.longest_gap(), 2) << "seed " << seed;
+  }
+}
+
+TEST(AdapterPaths, APrimaryWhoseThreadForThemStallsHandsOverBeforeAnyTrips) {
+  for (std::uint32_t seed = 1; seed <= kAdapters; ++seed) {
+    Line line = line_of_adapters(seed, kMovingAddress);
+    line.device(0).stalled_at = bit(0);
+    line.world.run_for(5s);
+    EXPECT_EQ(line.primary(), 1) << "seed " << seed;
+    line.device(0).stalled_at = 0;
+    EXPECT_TRUE(line.settles());
+    EXPECT_LE(line.longest_gap(), 5) << "seed " << seed;
+  }
+}
+
+TEST(AdapterPaths, ItTriesAgainEverMoreRarelyWithNoTripAndStaysOnceItHears) {
+  Line line = line_of_adapters(1, kMovingAddress);
+  line.device(kMotor).unheard_by = bit(0);
+  // It leaves, and is back for a moment after 8 s and after 32 more.
+  EXPECT_EQ(moves_during(line, 60s), 5);
+  line.device(kMotor).unheard_by = 0;
+  EXPECT_EQ(moves_during(line, 140s), 1);
+  EXPECT_EQ(line.primary(), 0);
+  EXPECT_LE(line.longest_gap(), 2);
+}
+
+TEST(AdapterPaths, AnAdapterThatNoHostHearsMovesTheControllerRarely) {
+  Line line = line_of_adapters(1, kMovingAddress);
+  line.device(kAdapters - 1).unheard_by = 7;
+  EXPECT_LE(moves_during(line, 60s), 6);
+  EXPECT_EQ(line.world.status(0).state, replica::RunState::protected_);
+  EXPECT_LE(line.longest_gap(), 2);
+}
+
+TEST(AdapterPaths, NoControllerLeavesADeafHostIfThatWouldTripItsOtherAdapters) {
+  Line line = line_of_adapters();
+  line.device(kAdapters - 1).unheard_by = bit(0);
+  EXPECT_EQ(moves_during(line, 5s), 0);
 }
 
 TEST(AdapterPaths, AStandbyThatMissesOneIsReplacedForAsLongAsItDoes) {

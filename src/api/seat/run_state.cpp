@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
+
 #include "api/expiry.hpp"
 #include "api/seat/failures.hpp"
 #include "api/seat/former_hosts.hpp"
@@ -61,6 +63,37 @@ std::string names_where(SeatVisit& visit, CouplerSet couplers,
     if (wanted(io.couplers[number])) names.push_back(io.couplers[number].name);
   }
   return fmt::to_string(fmt::join(names, ", "));
+}
+
+std::string describe_stop(SeatVisit& visit) {
+  const replica::SeatStatus& seat = visit.seat();
+  const IoMap& io = visit.controller().io;
+  const bool sends_safe =
+      seat.role == Role::primary && seat.cycle >= visit.entered() && !is_running(seat.state);
+  CouplerSet adapters = 0;
+  Duration timeout{};
+  for (const DeviceMap& device : io.devices) {
+    if (!sends_safe || !device.enip ||
+        !has_bit(seat.valid_couplers & ~seat.safe_couplers, device.coupler))
+      continue;
+    adapters |= only(device.coupler);
+    timeout = std::max(timeout, device.enip->timeout());
+  }
+  const auto has_outputs = [](const CouplerMap& each) { return each.outputs.size > 0; };
+  const std::string unknown = names_where(visit, ~seat.safe_couplers & ~adapters, has_outputs);
+  const std::string pending = names_where(visit, adapters, has_outputs);
+  if (unknown.empty() && pending.empty()) return "Stopped. Its outputs are at their safe values.";
+  std::string text = "Stopped, but OUTPUTS MAY STILL BE ON.";
+  if (!pending.empty()) {
+    text += fmt::format(
+        " These adapters are being sent their safe values, but EtherNet/IP acknowledges none: {}. "
+        "They count as safe once they have outlived their connection's timeout, which takes {:.0f} "
+        "s, "
+        "or at least 13 s on a new connection. Repeat the stop then.",
+        pending, std::ceil(to_ms(timeout * 5 / 4) / 1000));
+  }
+  if (!unknown.empty()) text += " These couplers have not confirmed their safe values: " + unknown;
+  return text;
 }
 
 std::string advice_on_stop(const SeatVisit& visit) {
@@ -169,13 +202,7 @@ client::Reply stop(SeatVisit& visit) {
                                                 visit.repeated() ? kRepeat : "The stop was made.",
                                                 visit.controller().name));
   }
-  const std::string unknown =
-      names_where(visit, ~visit.seat().safe_couplers,
-                  [](const CouplerMap& each) { return each.outputs.size > 0; });
-  reply.message = unknown.empty() ? "Stopped. Its outputs are at their safe values."
-                                  : "Stopped, but OUTPUTS MAY STILL BE ON. These couplers "
-                                    "have not confirmed their safe values: " +
-                                        unknown;
+  reply.message = describe_stop(visit);
   if (reply.unsaved) {
     reply.message += reply.message.ends_with('.') ? " " : ". ";
     reply.message +=

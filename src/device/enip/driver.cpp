@@ -61,6 +61,12 @@ Instant Driver::next_packet_at() const {
   return is_hurried_ ? link_->send_at - terms_.rpi : link_->send_at;
 }
 
+Instant Driver::unheard_since() const {
+  if (!link_ || proof_.is_on_trial()) return kNever;
+  if (!link_->knows_input_number) return silent_since_ + kPatienceForFirstInputs / 2;
+  return silent_since_ - link_->input_interval_us * 1us;
+}
+
 void Driver::await(device::Waits& waits) const {
   const Ear* const ear = link_ ? link_->ear.get() : nullptr;
   if (station_) station_->await(waits, !is_paced_ && ear == nullptr, !is_paced_ || !link_);
@@ -273,7 +279,7 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
   reading_.steady = link_->readings == kReadingsToReturn && !link_->lag.is_late() &&
                     (is_only_read || !proof_.keeps_out());
-  if (reading_.steady) proof_.forgo_trial();
+  if (reading_.steady) proof_.note_service();
   reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
   reading_.is_unconfirmed = link_->may_be_on();

@@ -60,15 +60,15 @@ void Proof::note_silence(Instant since, Instant now) {
 }
 
 void Proof::end() {
-  inquires_ = is_first_question_ = false;
+  inquires_ = is_first_question_ = may_serve_ = false;
   ask_at_ = give_up_at_ = trial_ends_at_ = kNever;
   trial_timeout_ = {};
   connection_.reset();
 }
 
 void Proof::note_packet(bool drives, Instant now) {
-  // A deploy has put it in service while it was only read.
-  if (drives && keeps_out()) standing_ = Standing::unproven;
+  // A deploy has put it in service while it was only read. If it is locked, it gets only `safe`.
+  if ((drives || may_serve_) && keeps_out()) standing_ = Standing::unproven;
   last_packet_at_ = now;
   if (first_packet_at_ != kNever) return;
   first_packet_at_ = now;

@@ -29,8 +29,11 @@ class Proof {
   [[nodiscard]] bool holds_packets() const { return is_first_question_ || is_on_trial(); }
   /// The connection is being left to time out.
   [[nodiscard]] bool is_on_trial() const { return trial_ends_at_ != kNever; }
-  /// It may be in service already, so a timeout would trip it.
-  void forgo_trial() { trial_timeout_ = {}; }
+  /// It may be in service already, so a timeout would trip it, and it is not to be called absent.
+  void note_service() {
+    trial_timeout_ = {};
+    may_serve_ = true;
+  }
   /// A packet has left in run mode. It `drives` if it had the program's outputs.
   void note_packet(bool drives, Instant now);
   /// Whether inputs that came after that time show that the connection has had a packet.
@@ -81,6 +84,7 @@ class Proof {
   /// It passes if it falls silent between these two.
   Instant trial_passes_from_ = kNever;
   Instant trial_ends_at_ = kNever;
+  bool may_serve_ = false;
   bool inquires_ = false;
   bool is_first_question_ = false;
   Instant ask_at_ = kNever;

@@ -159,17 +159,21 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
         .first->second;
   }
   found_.erase({adapter, originator});
-  const std::optional<net::Route> route = net::route_to(adapter);
+  const std::optional<net::Route> route = net::route_to(filters_.kernel(), adapter);
   if (!route) throw std::runtime_error("no network of this machine leads to it");
   const std::pair key(originator, route->interface_index);
   if (!stations_.contains(key) &&
-      net::route_to(originator).value_or(net::Route()).interface_index != key.second) {
+      net::interface_towards(filters_.kernel(), originator) != key.second) {
     throw std::runtime_error(
         fmt::format("its 'originator' {} must be a spare address in the network of {}",
                     format_ip(originator), route->interface));
   }
   const auto [station, is_new] = stations_.try_emplace(key, originator, route->interface, route);
-  if (is_new) filters_.also_renew([originator, way = *route] { net::let_in(originator, way); });
+  if (is_new) {
+    filters_.also_renew([originator, way = *route](const os::Descriptor& kernel) {
+      net::let_in(kernel, originator, way);
+    });
+  }
   return *(found_[{adapter, originator}] = &station->second);
 }
 

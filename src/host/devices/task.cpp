@@ -42,6 +42,10 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   }
   const bool has_news = orders.refresh();
   follow_addresses(has_news, now);
+  if (has_news && orders.value().served == 0) {
+    for (const std::size_t device : Bits(report_.unheard))
+      tell(*io_, device, "left to another host. It has lately sent no inputs to this host");
+  }
   if (has_news) steward_.take(orders.value(), now);
   if (io_ != orders.value().io) follow_names();
   look_out(waits, now);

@@ -23,6 +23,10 @@ struct StockDevice {
   Duration exchange_time = std::chrono::microseconds(200);
   /// A bit for each host that cannot reach it.
   std::uint64_t cut_from = 0;
+  /// Likewise for those that reach it, but get no inputs.
+  std::uint64_t unheard_by = 0;
+  /// For a controller's first device: those whose thread for all of its devices stands still.
+  std::uint64_t stalled_at = 0;
   /// Likewise for those that lose a share of their round trips to it, and that share.
   std::uint64_t lossy_from = 0;
   double loss = 0;

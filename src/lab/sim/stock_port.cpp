@@ -40,6 +40,7 @@ class Driver final : public device::Driver {
   void leave() override { has_left_ = true; }
   [[nodiscard]] bool has_left() const override { return has_left_; }
   [[nodiscard]] Instant silent_since() const override { return silent_since_; }
+  [[nodiscard]] Instant unheard_since() const override { return unheard_since_; }
   [[nodiscard]] std::uint64_t dropped() const override { return 0; }
 
   void await(device::Waits& waits) const override {
@@ -124,7 +125,12 @@ class Driver final : public device::Driver {
       exchanges_ = 0;
       return listener_.on_failure(std::exchange(is_connected_, false));
     }
-    silent_since_ = kNever;
+    if (has_bit(cable_.device.unheard_by, cable_.host)) {
+      unheard_since_ = std::min({unheard_since_, heard_at_, silent_since_});
+      return;
+    }
+    heard_at_ = reading_->ended;
+    silent_since_ = unheard_since_ = kNever;
     exchanges_ = std::min(exchanges_ + 1, kExchangesToReturn);
     reading_->steady = exchanges_ == kExchangesToReturn;
     listener_.on_reading(*reading_);
@@ -138,6 +144,8 @@ class Driver final : public device::Driver {
   Instant lease_ = Instant::min();
   Instant exchange_at_ = Instant::min();
   Instant silent_since_ = kNever;
+  Instant heard_at_ = kNever;
+  Instant unheard_since_ = kNever;
   /// Of the exchange that is under way. It has no reading if it is going to fail.
   Instant ends_at_ = kNever;
   std::optional<device::Reading> reading_;
@@ -178,7 +186,8 @@ class Port final : public replica::DevicePort, replica::Steward::Outside {
   }
 
   void step() {
-    if (!host_.responsive()) return step_at(around_.timeline.now() + kLookWhileFrozen);
+    if (!host_.responsive() || has_bit(cable_to(0).device.stalled_at, host_index_))
+      return step_at(around_.timeline.now() + kLookWhileFrozen);
     const Instant now = host_.clock().read(around_.timeline.now());
     if (const auto orders = std::exchange(orders_, std::nullopt)) {
       steward_.take(*orders, now);

@@ -28,6 +28,14 @@ constexpr Duration kBetweenTestsOfProof = 15ms;
 constexpr std::size_t kSample = 2;
 /// Once every seat has tried all adapters, so many routine rounds share them.
 constexpr std::size_t kRoutinesForAll = 4;
+/// For a seat that has handed over since it heard no inputs. See journal/deaf-primary.md.
+constexpr Duration kFirstAbsence = 8s;
+constexpr Duration kLongestAbsence = 512s;
+constexpr int kGrowthOfAbsence = 4;
+/// A term whose adapter fell silent later than this had heard it.
+constexpr Duration kHeardAfter = 3s;
+/// Two scans' outputs have not left by then.
+constexpr int kUntakenOrders = 3;
 
 /// At most so many of them, from the number `first` on and round.
 CouplerSet some_of(const CouplerSet& devices, std::size_t count, std::size_t first) {
@@ -90,14 +98,30 @@ bool DevicePaths::has_news(const CouplerSet& silent, Instant now) {
   return is_urgent;
 }
 
+void DevicePaths::note_stall() {
+  const std::uint64_t taken = port_.paths().cycle;
+  if (taken >= ordered_) untaken_ = 0;
+  if (std::exchange(ordered_, orders_.cycle) != orders_.cycle && taken < orders_.cycle) ++untaken_;
+  neglected_ = 0;
+  for (const std::size_t device : Bits(untaken_ >= kUntakenOrders ? valid_ : 0)) {
+    // The newest has had no time yet, and the oldest may have been due late in its period.
+    if ((untaken_ + 1) * orders_.period >= orders_.devices[device].orders.watchdog / 2)
+      neglected_ |= only(device);
+  }
+}
+
 void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Instant now) {
   valid_ = valid;
+  term_began_ = std::min(term_began_, now);
+  leaves_deaf_ = false;
   if (std::exchange(devices_, devices) != devices) tried_ = 0;
   is_lame_ = false;
-  const CouplerSet silent = silent_for(orders_.least_silence(), now);
+  const bool had_stalled = neglected_ != 0;
+  note_stall();
+  const CouplerSet silent = silent_for(orders_.least_silence(), now) | neglected_;
   doubted_ &= silent;
   if (doubted_ != 0 || better_ != 0) judge();
-  const bool is_urgent = has_news(silent & ~doubted_, now);
+  const bool is_urgent = (neglected_ != 0 && !had_stalled) || has_news(silent & ~doubted_, now);
   const bool is_routine = now >= routine_at_;
   if (is_routine) {
     routine_at_ = now + kRoutine;
@@ -186,6 +210,13 @@ void DevicePaths::take_groups(ByteView groups) {
 }
 
 void DevicePaths::forget() {
+  term_began_ = kNever;
+  ordered_ = 0;
+  neglected_ = 0;
+  if (std::exchange(leaves_deaf_, false)) {
+    absence_ = std::clamp(absence_ * kGrowthOfAbsence, kFirstAbsence, kLongestAbsence);
+    absent_until_ = context_.now() + absence_;
+  }
   ticket_ = 0;
   doubted_ = 0;
   better_ = cut_off_ = ousted_ = tried_ = 0;
@@ -250,7 +281,8 @@ void DevicePaths::prove(const CouplerSet& devices, Instant now) {
   const wire::Paths& question = question_.value();
   const bool has_passed = (question.to_prove & ~devices) == 0;
   proofs_ += std::clamp<std::size_t>(count_bits(question.to_prove), 1, kMostProofsOfATest);
-  if (!has_passed || !has_bit(question.suspects, context_.spec.seat)) proofs_ = 0;
+  if (!has_passed || !has_bit(question.suspects, context_.spec.seat) || now < absent_until_)
+    proofs_ = 0;
   const bool is_proven = proofs_ >= kProofs;
   is_lame_ = !has_passed || (is_lame_ && proofs_ > 0 && !is_proven);
   answer_.step = is_proven ? Step::proven : Step::result;
@@ -279,6 +311,14 @@ void DevicePaths::take(const wire::Paths& answer) {
   judge();
 }
 
+CouplerSet DevicePaths::unheard() {
+  const CouplerSet devices = (neglected_ != 0 ? neglected_ : port_.paths().unheard) & doubted_;
+  const auto would_trip = [](const DeviceMap& each) {
+    return each.enip && each.enip->originator == 0;
+  };
+  return devices != 0 && std::ranges::none_of(orders_.io->devices, would_trip) ? devices : 0;
+}
+
 void DevicePaths::judge() {
   // A device that is only slow takes this host's connection too.
   const CouplerSet compared = devices_ & asked_;
@@ -292,10 +332,19 @@ void DevicePaths::judge() {
   counts_[context_.spec.seat] = count_bits(compared & valid_ & ~lost);
   // If the loss is at the device's end, each further swap only adds to it.
   const bool is_cut = (lost & silent_for(context_.timing.period, context_.now())) != 0;
+  const CouplerSet deaf_to = unheard() & compared & ~lost;
+  for (const std::size_t device : Bits(neglected_ == 0 ? deaf_to : 0)) {
+    if (port_.paths().silent_since[device] - kHeardAfter > term_began_) absence_ = {};
+  }
   better_ = 0;
   cut_off_ &= ~concluded_;
   for (const SeatIndex seat : Bits(context_.other_seats())) {
     if (counts_[seat] > own && (is_cut || !has_bit(suspects_, seat))) better_ |= bit(seat);
+    if (counts_[seat] <= own && counts_[seat] + count_bits(deaf_to) > own &&
+        !has_bit(suspects(), seat)) {
+      better_ |= bit(seat);
+      leaves_deaf_ = neglected_ == 0;
+    }
     if (counts_[seat] < std::ranges::max(counts_)) cut_off_ |= bit(seat) & concluded_;
   }
   suspects_ |= cut_off_;

@@ -59,6 +59,10 @@ class DevicePaths {
   void prove(const CouplerSet& devices, Instant now);
   void take(const wire::Paths& answer);
   void judge();
+  /// The port's thread may stand still while the lane runs, and then reports no silence.
+  void note_stall();
+  /// Of the devices that are silent, those that another host might hear.
+  [[nodiscard]] CouplerSet unheard();
 
   Context& context_;
   DevicePort& port_;
@@ -99,6 +103,19 @@ class DevicePaths {
   std::uint64_t ousted_ = 0;
   /// It has reached fewer devices than another seat, and has not proven its paths since.
   bool is_lame_ = false;
+
+  /// The cycle of its newest orders at the last look, and how many in a row the port has not taken.
+  std::uint64_t ordered_ = 0;
+  std::int64_t untaken_ = 0;
+  /// Those in service that the port has left alone for too long.
+  CouplerSet neglected_ = 0;
+
+  // No test shows whether a seat would hear an adapter. So one that has left for that reason stays
+  // a suspect for a time, which grows each time that it comes back and hears none.
+  Instant term_began_ = kNever;
+  bool leaves_deaf_ = false;
+  Duration absence_{};
+  Instant absent_until_ = Instant::min();
 
   /// Another seat's, while the test is for that.
   std::optional<wire::Paths> question_;

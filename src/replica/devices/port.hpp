@@ -106,6 +106,10 @@ struct PathReport {
   CouplerSet answers_knocks = 0;
   /// As device::Driver::silent_since. Instant::min() for one that is not served.
   std::array<Instant, kMaxDirectDevices> silent_since{};
+  /// Those whose inputs have stopped for so long that only a handover now could still save them.
+  CouplerSet unheard = 0;
+  /// Of the newest orders that it has taken.
+  std::uint64_t cycle = 0;
   /// As device::Driver::dropped, in all.
   std::uint64_t dropped = 0;
 };

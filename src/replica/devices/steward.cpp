@@ -3,6 +3,12 @@
 #include "replica/devices/lease.hpp"
 
 namespace vplc::replica {
+namespace {
+
+/// From a report of silence to the first scan of a successor that has heard the device.
+constexpr int kPeriodsToHandOver = 4;
+
+}  // namespace
 
 void Steward::void_leases_of_a_sleep(Instant now) {
   if (!outside_.has_slept()) return;
@@ -146,11 +152,17 @@ void Steward::dismiss(Charge& charge) {
 
 void Steward::describe(PathReport& report) const {
   report.silent_since.fill(Instant::min());
+  report.unheard = 0;
+  report.cycle = orders_.cycle;
   report.dropped = dropped_;
   for (const Charge& charge : charges_) {
     if (!charge.driver) continue;
     report.silent_since[charge.number] = charge.driver->silent_since();
     report.dropped += charge.driver->dropped();
+    const Duration watchdog = orders_.devices[charge.number].orders.watchdog;
+    const Duration patience =
+        std::min(watchdog / 2, watchdog - kPeriodsToHandOver * orders_.period);
+    if (charge.driver->unheard_since() <= now_ - patience) report.unheard |= only(charge.number);
   }
 }
 

@@ -49,6 +49,20 @@ class NoInputs(Firewall):
         self.wait_until_whole()
 
 
+class DeafPrimary(Firewall):
+    watchdog_ms = 4000
+
+    def test_it_hands_over_before_the_adapter_trips(self):
+        self.reset_motor()
+        primary = self.primary_of("line")
+        self.filter(primary, "input", "ip saddr 198.18.1.60 udp dport 2222 drop")
+        self.wait_for(lambda: self.writer() not in (primary, "host-"), "another writer")
+        goal = self.count("motor") + 60
+        self.wait_for(lambda: self.logs["motor"]()[-1]["echo"] > goal, "new inputs")
+        self.assertEqual(disorder_in(self.logs["motor"]()), [])
+        self.assertIn("sent no inputs to this host", (self.folder / f"{primary}.log").read_text())
+
+
 class InputsThatPassAsAnswers(Firewall):
     quirks = "port-2222"
 

@@ -22,3 +22,16 @@ class LostOutputs(AdapterLine):
         self.wait_for(lambda: connections() > before, "a new connection")
         done = self.run_vplc("stop", self.plant, "line", statuses=(0, 1, 3))
         self.assertIn("MAY STILL BE ON", done.stdout + done.stderr)
+
+
+class LongTimeout(AdapterLine):
+    watchdog_ms = 2500
+
+    def test_a_stop_says_why_it_cannot_know_yet_and_later_knows(self):
+        def stop():
+            done = self.run_vplc("stop", self.plant, "line", statuses=(0, 1, 3))
+            return " ".join((done.stdout + done.stderr).split())
+
+        self.wait_for(lambda: self.count("valves"), "outputs")
+        self.assertRegex(stop(), "MAY STILL BE ON.* being sent their safe values.*: valves.* 4 s")
+        self.wait_for(lambda: "Its outputs are at their safe values" in stop(), "the proof")

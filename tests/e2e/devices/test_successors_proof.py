@@ -71,3 +71,6 @@ class MuteAndAdded(AdapterLine):
         self.wait_for(lambda: self.count("valves") > goal, "scans")
         self.assertNotIn("left to time out", self.last_words(1_000_000))
         self.assertIn("outputs", [event["event"] for event in events()])
+        self.assertNotIn("added", self.status_of("line").get("silent_couplers", []))
+        self.assertRegex(self.last_words(1_000_000), "added at .* its outputs are unproven")
+        self.assertNotIn("seems to get no outputs", self.last_words(1_000_000))
