@@ -32,7 +32,7 @@ Five need release 0.5.0, and were left out. The other 36 were run on 0.7.0 and o
 | `ring_runs_while_another_member_is_stopped` | Passes | Not set up | The same |
 | `ring_starts_motor_on_stale_interlock` | Passes | Not set up | The same |
 | `alarm_names_device_by_its_old_name` | Not set up | Not set up | Swapping two names needs a stop. Passes with one |
-| `returning_host_brings_back_removed_conditions` | Not set up | Not set up | The history does not fill in 68 s. A copy had not filled it after 7 minutes either |
+| `returning_host_brings_back_removed_conditions` | Not set up | Not set up | The history does not fill in 68 s. Nor had it on both hosts after 15 minutes, and 0.7.0 filled it no faster. Passes on a build whose history holds 2 MB |
 
 The deploy that gives a controller its first standbys returns before they have a copy. A host that was killed at that moment left it `lost`, and the resume was refused until that disk was back.
 
