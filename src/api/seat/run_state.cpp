@@ -71,13 +71,16 @@ std::string describe_stop(SeatVisit& visit) {
   const bool sends_safe =
       seat.role == Role::primary && seat.cycle >= visit.entered() && !is_running(seat.state);
   CouplerSet adapters = 0;
+  bool has_enip = false;
   Duration timeout{};
   for (const DeviceMap& device : io.devices) {
-    if (!sends_safe || !device.enip ||
+    if (!sends_safe || !device.is_cyclic() ||
         !has_bit(seat.valid_couplers & ~seat.safe_couplers, device.coupler))
       continue;
     adapters |= only(device.coupler);
-    timeout = std::max(timeout, device.enip->timeout());
+    has_enip = has_enip || device.enip;
+    if (device.enip) timeout = std::max(timeout, device.enip->timeout());
+    if (device.profinet) timeout = std::max(timeout, device.profinet->timeout());
   }
   const auto has_outputs = [](const CouplerMap& each) { return each.outputs.size > 0; };
   const std::string unknown = names_where(visit, ~seat.safe_couplers & ~adapters, has_outputs);
@@ -86,11 +89,12 @@ std::string describe_stop(SeatVisit& visit) {
   std::string text = "Stopped, but OUTPUTS MAY STILL BE ON.";
   if (!pending.empty()) {
     text += fmt::format(
-        " These adapters are being sent their safe values, but EtherNet/IP acknowledges none: {}. "
+        " These {} are being sent their safe values, but {} acknowledges none: {}. "
         "They count as safe once they have outlived their connection's timeout, which takes {:.0f} "
-        "s, "
-        "or at least 13 s on a new connection. Repeat the stop then.",
-        pending, std::ceil(to_ms(timeout * 5 / 4) / 1000));
+        "s{}. Repeat the stop then.",
+        has_enip ? "adapters" : "stations", has_enip ? "EtherNet/IP" : "PROFINET", pending,
+        std::ceil(to_ms(timeout * 5 / 4) / 1000),
+        has_enip ? ", or at least 13 s on a new connection" : "");
   }
   if (!unknown.empty()) text += " These couplers have not confirmed their safe values: " + unknown;
   return text;

@@ -63,6 +63,10 @@ Instant Driver::next_frame_at() const {
   return is_hurried_ ? link_->send_at - station_.cycle : link_->send_at;
 }
 
+Instant Driver::unheard_since() const {
+  return link_ && link_->may_serve ? silent_since_ - station_.cycle : kNever;
+}
+
 AlarmPath Driver::alarm_path() const {
   return {link_->station, station_.controller_mac, link_->alarm_end, link_->input_id};
 }

@@ -30,6 +30,7 @@ class Driver final : public device::Driver, device::Row {
 
   [[nodiscard]] bool has_left() const override { return is_leaving_ && !link_; }
   [[nodiscard]] Instant silent_since() const override { return silent_since_; }
+  [[nodiscard]] Instant unheard_since() const override;
   [[nodiscard]] std::uint64_t dropped() const override { return dropped_; }
   [[nodiscard]] device::Memory memory() const override;
 

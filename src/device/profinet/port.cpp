@@ -113,8 +113,9 @@ std::uint32_t Port::User::new_ticket() {
 
 const Way& Ports::towards(std::uint32_t station, std::uint64_t mac) {
   ways_.erase({station, mac});
-  const std::optional<net::Route> route =
-      is_loopback({station}) ? net::Route{kLoopbackIndex, "lo", station} : net::route_to(station);
+  const std::optional<net::Route> route = is_loopback({station})
+                                              ? net::Route{kLoopbackIndex, "lo", station}
+                                              : net::route_to(filters.kernel(), station);
   if (!route || route->next_hop != station) {
     throw std::runtime_error(
         "no port of this machine has another address in its network, and PROFINET passes no "

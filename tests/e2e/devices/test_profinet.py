@@ -1,5 +1,6 @@
 """The PROFINET driver and simulated stations, judged by the frames that enter the switch."""
 
+import contextlib
 import itertools
 import pathlib
 import shutil
@@ -114,6 +115,29 @@ class OneStation(Stations):
         self.assertEqual([(before, after) for before, after in itertools.pairwise(frames) if not
                           0 < (after["counter"] - before["counter"]) % 65_536 <= LONGEST_STEP], [])
 
+    @contextlib.contextmanager
+    def refused_its_second_address(self, host):
+        """Its pings still pass."""
+        nft = [*self.switch.enter, "nft"]
+        subprocess.run([*nft, "table bridge guard { chain guard {",
+                        "type filter hook forward priority 0;",
+                        f'oifname "io-{host}" ether daddr & ff:ff:00:00:00:00 == 76:70:00:00:00:00',
+                        "drop; }; }"], check=True)
+        yield
+        subprocess.run([*nft, "delete table bridge guard"], check=True)
+
+    def test_a_primary_that_hears_no_frames_hands_over_before_the_station_trips(self):
+        victim = self.primary()
+        with self.refused_its_second_address(victim):
+            self.wait_for(lambda: self.writer() != victim, "another writer")
+            self.wait_for_inputs()
+        self.assert_one_connection()
+        self.assert_never_safe_or_back()
+
+    def assert_never_safe_or_back(self):
+        self.assertEqual([each for each in disorder_in(self.logs["valves"]()) if each[1]["count"]],
+                         [])
+
     def test_one_connection_outlives_every_fault_and_a_woken_primary_sends_nothing(self):
         for fault in (self.dead, self.frozen, self.frozen_in_a_write, self.cut_from_hosts,
                       self.cut_from_devices, self.drained):
@@ -124,8 +148,7 @@ class OneStation(Stations):
             self.wait_for_inputs()
         self.primary()
         self.assert_one_connection()
-        self.assertEqual([each for each in disorder_in(self.logs["valves"]()) if each[1]["count"]],
-                         [])
+        self.assert_never_safe_or_back()
 
     def test_a_diagnosis_is_an_alarm_of_each_primary_and_a_bad_status_trips(self):
         alarm = "is in ALARM: it serves, but reports slot 3 channel 0: short circuit"
