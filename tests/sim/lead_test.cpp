@@ -264,6 +264,16 @@ TEST(Lead, APrimaryThatStalledAloneIsNotWaitedForBecauseItIsBack) {
   EXPECT_LT(gap, 1.1);
 }
 
+// The next scan is due at 1. Each standby stalls just before it would claim.
+TEST(Lead, StandbysThatStallOnceTheRecordIsMissingStillClaimInTime) {
+  for (const double back : {2.05, 2.15, 2.25, 2.35}) {
+    Leading plant = Leading::spinning();
+    plant.at(1.3, [&] { plant.host(1).freeze(plant.periods(back - 1.3)); });
+    plant.at(1.55, [&] { plant.host(2).freeze(plant.periods(back - 1.55)); });
+    EXPECT_LT(plant.gap_with_kill(0.7, 0), 2) << back;
+  }
+}
+
 // docs/internals/protocol.md has these limits.
 TEST(Lead, NoSingleStallOrDeathCostsMoreThanTheTimetableSays) {
   constexpr double kForEver = 0;

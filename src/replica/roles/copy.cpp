@@ -150,6 +150,11 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   const Instant last_scan = due - period - context.timing.head_start;
   if (stall.is_long(period) && stall.ended - stall.length > last_scan) last_call = Instant::min();
   Instant excused = context.after_stall(last_call);
+  // A record that was missing before this lane stalled is worth no trip.
+  if (!is_primary && stall.ended - stall.length > due + scan_allowance &&
+      stall.ended - context.timing.frame_retry / 2 < last_call) {
+    excused = std::min(excused, std::max(last_call, stall.ended));
+  }
   // A partner that stalled alone has a backlog, and this lane has none.
   const Instant back = partner != wire::kNoSeat ? context.back_at(partner) : Instant::min();
   if (back < stall.ended + period) {
