@@ -82,6 +82,17 @@ A model tester then compared them with the copies of the manuals that a search f
 | Edited rungs | 1756-RM084, page 149 | The types agree. Which of them runs was not found, so they are listed too |
 | The modes of `RMPS` | None | They stay listed |
 
+A second search found more pages, and each rule on them now has a test that names its page:
+
+| Instruction | Source | Result |
+|---|---|---|
+| `RMPS` | 1756-RM006K, pages 117 and 124; its operands in the help of Logix Designer 37; 1756-PM009J, page 19 | Ramps, their deadband, invalid values and the control by program or operator agreed. **Two rules differed.** A tag that had never run skipped its first soak, unless the program set `Initialize`. An output that was no number stayed so for good |
+| `MSG` | 1756-RM003N, pages 156, 157 and 165; 1756-PM012, page 11 | The order of its bits, and error 1, agree. Public drivers of CIP give `16#0204` for a timeout. The manual says both that a controller ignores writes to those bits and that they may fault it. vplc takes such writes |
+| `PML_StateMachine` | The three figures in section 2.3.1.1 of the manual of `Tc3_PackML_V2`, version 1.2 | Every command in every state of every mode agrees |
+
+Still not found are the pages of `RMPS` on soaking, `Initialize` and the changes between Auto, Manual and Hold, and those of `MSG` on `TO` and its timeout. Nor was the sign of `MAOC`'s offset, or what `MDOC` does to the outputs, so both stay refused.
+With these changes the same 14 projects run. The filler's survey took 3.7, 4.0 and 4.0 s and 590 MB on a busy machine.
+
 For CFC, two other public readers take the order of the list too, and in project 3 that order is not the order in which the boxes were made.
 
 ## Wrong guesses

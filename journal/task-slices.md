@@ -112,4 +112,58 @@ Before slices, such a plant tripped 179 times in 20 s, with a longest gap of 20.
 ## On a machine of its own
 
 Three drills of `bench/st/slow_task`, of 40 s with 20 kills, ran at 1fcb4908 on a virtual AMD EPYC of 32 cores. Their longest gaps were 1.66, **2.92 and 2.31** periods, with 0, 1 and 1 trips, and 17, 6 and 20 machine stops. So two periods held in one run of three.
-Both misses were takeovers with a floor of 1.0, in which the suspicion took 3.5 and 2.3 ms and the release 1.8 ms. The release is likely a slice that the successor ran first, which was not traced.
+Both misses were takeovers with a floor of 1.0, in which the suspicion took 3.5 and 2.3 ms and the release 1.8 ms. We took the release for a slice that the successor ran first, which was wrong.
+
+## What held up a takeover
+
+A trial build printed each claim's timers, and every copy's steps around each long gap. Three more drills of the same code, with no machine stop, had gaps of 1.67, 1.76 and 1.71. Times are in ms after the lost scan was due. Its outputs are due at 1.0, and late at 3.0.
+
+| Step | Ends at | Of that, a slice |
+|---|---|---|
+| The dead primary's record is expected | 0.5 | 0.5 |
+| The first standby claims, or the second if the first has stalled | 1.2, or 1.7 | |
+| It has won | 0.06 later | |
+| Its scan ends, and the frames leave | 0.5 to 0.7 later | All but 0.01 |
+
+The "release" of the reports was no slice. It is the wait until the second standby repeats the last frames, and so a part of the suspicion. Nor did a slice keep a standby from hearing, since only the primary runs one. There were two other causes.
+
+### The successor's slice
+
+| Option | Verdict |
+|---|---|
+| Run slices after the record has left | Not built. They would belong to the next scan, whose inputs and time are not known yet, and the lane would be deaf while frames are due |
+| Skip the task's turn in a late scan | Not built. Inputs, events and presses count on a turn in every scan |
+| **Give a long run no work in a late scan** | Built. It pauses at its first chance. The primary says so by a patch among the scan's writes, so a replay needs nothing new |
+| Also start sliced scans early, and expect their records sooner | Not built. It would gain the other 0.25 periods. But with a call or a link there is no head start, and a living primary would have only 0.2 ms left before a claim |
+
+No two scans in a row are cut short, and such a scan does not count towards the fault of a run that never ends. So a lane that is always late can neither starve a task nor fault it.
+The simulator had charged every scan alike, so a program can now state its own work. With slices of about 1 ms, the worst of 12 moments went from 1.99 to 1.48 periods for a death, and from 1.53 to 1.32 for a stall of 1.5 ms. On real processes a takeover's scan takes 11 µs.
+
+With only that change, at eb7938ac, on the 32 cores. Each drill has 40 s and 20 kills, and no value was wrong:
+
+| | First | Second | Third |
+|---|---|---|---|
+| `bench/st/slow_task`: longest gap | 1.47 | 1.40 | **2.79** |
+| Trips, and machine stops | 0, 4 | 0, 0 | 1, 3 |
+| `examples/rotary`: longest gap | 1.22 | **2.63** | 1.06 |
+| Trips, and machine stops | 0, 8 | 5, 6 | 0, 0 |
+| Following errors | 0 | 0 | 0 |
+| 32 cammed axes, in µs a scan | 5.16 | 5.15 | 5.15 |
+
+On four CPUs shared with compilers, alternately, the old code had 19.94, 2.02 and 1.69, and this 1.50, 20.20 and 2.51. Each of those over 2 was a stall of the field or of several hosts.
+
+### The wait after a standby's own stall
+
+The miss of 2.79 has the figures of the old ones: 3.5 ms of suspicion and 1.9 of release. But the rotary filler had one too, and has no slices. In both, the two standbys stalled during the takeover, for 0.9 to 1.7 ms.
+A lane that is back from a stall waits, in case its primary shared that. If less than 0.2 periods were left before the last useful claim, it gave the outputs up, and waited as long as it had stalled.
+That is right when all stall together. It is wrong if the record was missing before the stall began, so such a standby now claims in time.
+
+In the simulator, standbys that are back 0.35, 0.25 and 0.15 periods before the limit had gaps of 2.31, 2.51 and 2.71, and now hold. The price could be needless takeovers when stalls come unevenly. These are sums of three seeds of 2 s, for `--hosts 12 --controllers 2ms=80` on 12 CPUs:
+
+| `--disturb` | Trips before | After | Takeovers before | After |
+|---|---|---|---|---|
+| `stops` | 15,257 | 14,582 | 1,043 | 985 |
+| `stalls`, `noise` and `hiccups` | 0 | 0 | 1,121 | 1,121 |
+| `pause` | 118,800 | 118,800 | 2 | 2 |
+
+**No drill on a quiet machine has run with this second change.** The real stalls fit it by their lengths, but their times were not recorded. If both standbys stand still past the limit, no rule can help.
