@@ -55,7 +55,7 @@ The station was the trial's, with its echo module and a digital one. Three hosts
 
 | Run | Result |
 |---|---|
-| 49 deaths and 51 drains, with 145 changes of writer | No new connection, no trip, and no outputs or counter that went back. [The pauses](../docs/internals/measurements.md#profinet) |
+| 49 deaths and 51 drains, twice, with 145 and 141 changes of writer | No new connection, no trip, and no outputs or counter that went back. [The pauses](../docs/internals/measurements.md#profinet) |
 | 49 freezes, 23 of them inside the call that sends, and 51 cuts | The same. No frame came from a primary in the 100 ms after it woke |
 | The sample's process alarm and its diagnoses, with three deaths among them | Each alarm was answered on the one connection, and each new primary showed the diagnoses |
 | It marks its frames as a backup's, ends the connection, or is killed and started | Each tripped it, and it came back by itself |
@@ -65,4 +65,7 @@ The station was the trial's, with its echo module and a digital one. Three hosts
 | A new period by a deploy, and then a death | One connection |
 | Hosts with only the three capabilities of the unit | It ran. Without `CAP_NET_RAW`, the alarm names that |
 
-The longest pause, 70 ms, was in a drain, whose median is 14 ms. It was not traced, and may be a stall of the machine.
+The longest pause, 70 ms, was in a drain, whose median is 14 ms. It was not traced, and may be a stall of the machine: the second run's longest drain took 15 ms.
+With the driver changed to ask for it, p-net also reached cyclic data by the start-up from before PROFINET 2.3. The fallback from one start-up to the other has met no station that needs it.
+
+`tests/e2e/devices/test_profinet.py` fails if the counter does not jump, if frames have no deadline, if a bad status or a difference of modules is ignored, or if a deaf primary stays. `fuzz/profinet_frame.cpp` ran 1.6 million inputs with no finding.
