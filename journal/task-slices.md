@@ -166,4 +166,5 @@ In the simulator, standbys that are back 0.35, 0.25 and 0.15 periods before the 
 | `stalls`, `noise` and `hiccups` | 0 | 0 | 1,121 | 1,121 |
 | `pause` | 118,800 | 118,800 | 2 | 2 |
 
-**No drill on a quiet machine has run with this second change.** The real stalls fit it by their lengths, but their times were not recorded. If both standbys stand still past the limit, no rule can help.
+**No drill on a quiet machine has run with this second change.** On the four shared CPUs, at a load of 70, the slow task had 1.39 periods. The rotary filler had 2.05, with 10 misses and no trip or following error, and the field had stalled in its longest gaps.
+The real stalls fit it by their lengths, but their times were not recorded. If both standbys stand still past the limit, no rule can help.
