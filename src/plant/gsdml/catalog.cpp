@@ -56,11 +56,15 @@ class Excerpt {
     pugi::xml_node copy = parent.append_child(from.name());
     for (const pugi::xml_attribute each : from.attributes()) {
       const std::string_view name = each.name();
+      if (name == "TextId" && is_data(from)) continue;
       if (std::ranges::all_of(name, [](unsigned char letter) { return letter < 0x7F; }))
         copy.append_copy(each);
     }
     return copy;
   }
+
+  /// There are many of those, and nothing needs their names.
+  static bool is_data(pugi::xml_node element) { return std::string_view(element.name()) == "DataItem"; }
 
   void copy_children(pugi::xml_node from, pugi::xml_node to, int depth) {
     static const Names kIfUsed{
@@ -98,10 +102,8 @@ class Excerpt {
       if (!kAlways.contains(child.name()) &&
           !(kIfUsed.contains(child.name()) && used_.contains(child)))
         continue;
-      pugi::xml_node copy = copy_element(child, to);
-      if (std::string_view(child.name()) == "DataItem") copy.remove_attribute("TextId");
-      texts_.insert(child.attribute(copy.attribute("TextId").name()).value());
-      copy_children(child, copy, depth + 1);
+      if (!is_data(child)) texts_.insert(child.attribute("TextId").value());
+      copy_children(child, copy_element(child, to), depth + 1);
     }
   }
 
