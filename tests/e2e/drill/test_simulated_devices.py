@@ -3,11 +3,12 @@
 import json
 import socket
 import struct
+import subprocess
 import tomllib
 import unittest
 
 from drill.test_ethernet import HAS_RIGHTS
-from plant_case import PATIENCE_SECONDS, PlantCase
+from plant_case import PATIENCE_SECONDS, VPLC, PlantCase
 
 
 class StockCase(PlantCase):
@@ -89,6 +90,32 @@ class Adapters(StockCase):
                 pass
             self.assertEqual(heard[0][6:10], reply[48:52])
             self.assertEqual(len(heard[0]), 20 + device["inputs"])
+
+
+@unittest.skipUnless(HAS_RIGHTS, "network namespaces need root")
+class Stations(StockCase):
+    io = "profinet"
+
+    def test_a_death(self):
+        self.drill_a_death()
+
+    def test_stations_that_lose_their_power_or_their_cables_come_back(self):
+        record = self.folder / "record"
+        first, second = self.controllers[:2]
+        self.drill("--duration", "2s", "--fault", f"500ms:reboot:{first}/head:500ms",
+                   "--fault", f"500ms:dark:{second}:1s", "--record", record)
+        trace = self.trace(record)
+        for name in (first, second):
+            self.assertIn("applied safe applied",
+                          " ".join(row["event"] for row in trace[name, "head"]))
+
+    def test_they_stay_off_a_machine_with_a_real_port_unless_it_is_named(self):
+        script = ("ip link set lo up && ip link add eth0 up type veth peer name other && "
+                  'exec "$0" devices "$1"')
+        done = subprocess.run(["unshare", "--net", "sh", "-c", script, VPLC, self.plant],
+                              capture_output=True, text=True, timeout=PATIENCE_SECONDS)
+        self.assertEqual(done.returncode, 2, done.stderr)
+        self.assertIn("needs a network of its own", done.stderr)
 
 
 class ModbusUnits(StockCase):
