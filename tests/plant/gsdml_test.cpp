@@ -164,7 +164,7 @@ TEST_F(Gsdml, AFaultyFileIsRefusedOnlyForWhatIsUsed) {
 
 TEST_F(Gsdml, TheTextKeepsAnExcerptThatStandsInForTheFile) {
   const std::string own =
-      text("{ module = 'AI 2', parameters = { 'Channel 0/Range' = '±10 V', 'Limit in °C' = 3 } }");
+      text("{ module = 'AI 2', parameters = { 'Channel 1/Range' = '±10 V', 'Limit in °C' = 3 } }");
   const ProfinetStation made = station(own);
   const std::string stored = read_text(folder_ / "plant.toml");
   EXPECT_THAT(stored, AllOf(Not(HasSubstr("DRIVE")), Not(HasSubstr("Kopf"))));

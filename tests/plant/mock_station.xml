@@ -73,9 +73,10 @@
         <IOData><Input><DataItem DataType="Integer16" TextId="ai"/><DataItem DataType="Float32+Status8" TextId="ai"/></Input></IOData>
         <RecordDataList>
           <ParameterRecordDataItem Index="11" Length="1" TransferSequence="3">
-            <Name TextId="channel1"/>
+            <Name TextId="general"/>
             <Const Data="0x81"/>
-            <Ref ValueItemTarget="ranges" DataType="BitArea" ByteOffset="0" BitOffset="1" BitLength="3" DefaultValue="1" AllowedValues="1..2" TextId="range"/>
+            <Ref ID="r1" ValueItemTarget="ranges" DataType="BitArea" ByteOffset="0" BitOffset="1" BitLength="3" DefaultValue="1" AllowedValues="1..2" TextId="range"/>
+            <MenuList><MenuItem ID="m1"><Name TextId="channel1"/><ParameterRef ParameterTarget="r1"/></MenuItem></MenuList>
           </ParameterRecordDataItem>
           <ParameterRecordDataItem Index="10" Length="1" TransferSequence="2">
             <Name TextId="channel0"/>

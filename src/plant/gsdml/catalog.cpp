@@ -50,7 +50,7 @@ class Excerpt {
   }
 
  private:
-  static constexpr int kDeepest = 8;
+  static constexpr int kDeepest = 12;
 
   static pugi::xml_node copy_element(pugi::xml_node from, pugi::xml_node parent) {
     pugi::xml_node copy = parent.append_child(from.name());
@@ -64,7 +64,9 @@ class Excerpt {
   }
 
   /// There are many of those, and nothing needs their names.
-  static bool is_data(pugi::xml_node element) { return std::string_view(element.name()) == "DataItem"; }
+  static bool is_data(pugi::xml_node element) {
+    return std::string_view(element.name()) == "DataItem";
+  }
 
   void copy_children(pugi::xml_node from, pugi::xml_node to, int depth) {
     static const Names kIfUsed{
@@ -95,6 +97,9 @@ class Excerpt {
                                "ParameterRecordDataItem",
                                "Const",
                                "Ref",
+                               "MenuList",
+                               "MenuItem",
+                               "ParameterRef",
                                "Assignments",
                                "Assign"};
     if (depth > kDeepest) return;

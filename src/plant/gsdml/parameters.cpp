@@ -113,28 +113,41 @@ struct Parameter {
   pugi::xml_node ref;
   Bytes* record = nullptr;
   std::string name;
+  /// Its menu, or else its record.
+  std::string group;
 };
 
-/// A name that is not the only one of its kind gets its record's before it, or else a number.
+/// The names of the menus that a record has its parameters in, by the parameters' ids.
+std::map<std::string_view, std::string> menus_of(pugi::xml_node record, const Catalog& catalog) {
+  std::map<std::string_view, std::string> menus;
+  for (const pugi::xml_node menu : record.child("MenuList").children("MenuItem")) {
+    for (const pugi::xml_node each : menu.children("ParameterRef"))
+      menus.emplace(each.attribute("ParameterTarget").value(), catalog.text_of(menu.child("Name")));
+  }
+  return menus;
+}
+
+/// A name that is not the only one of its kind gets its group's before it, or else a number.
 std::vector<Parameter> parameters_of(std::span<Fitted> submodules, const Catalog& catalog) {
   std::vector<Parameter> all;
   for (Fitted& each : submodules) {
     for (std::size_t number = 0; const pugi::xml_node record : records_of(each.item)) {
+      auto menus = menus_of(record, catalog);
       for (const pugi::xml_node ref : record.children("Ref")) {
-        if (ref.attribute("Changeable").as_bool(true) && ref.attribute("Visible").as_bool(true))
-          all.push_back({ref, &each.submodule.records[number].data, catalog.text_of(ref)});
+        if (!ref.attribute("Changeable").as_bool(true) || !ref.attribute("Visible").as_bool(true))
+          continue;
+        const std::string& menu = menus[ref.attribute("ID").value()];
+        all.push_back({ref, &each.submodule.records[number].data, catalog.text_of(ref),
+                       menu.empty() ? catalog.text_of(record.child("Name")) : menu});
       }
       ++number;
     }
   }
-  std::map<std::string, std::set<std::string>> records;
-  const auto record_of = [&](const Parameter& each) {
-    return catalog.text_of(each.ref.parent().child("Name"));
-  };
-  for (const Parameter& each : all) records[each.name].insert(record_of(each));
+  std::map<std::string, std::set<std::string>> groups;
+  for (const Parameter& each : all) groups[each.name].insert(each.group);
   std::map<std::string, int> counts;
   for (Parameter& each : all) {
-    if (records[each.name].size() > 1) each.name = record_of(each) + '/' + each.name;
+    if (groups[each.name].size() > 1) each.name = each.group + '/' + each.name;
     ++counts[each.name];
   }
   std::map<std::string, int> numbers;
@@ -148,7 +161,8 @@ std::vector<Parameter> parameters_of(std::span<Fitted> submodules, const Catalog
 class Choices {
  public:
   Choices(pugi::xml_node ref, const Catalog& catalog)
-      : item_(catalog.find(Catalog::kValues, ref.attribute("ValueItemTarget").value())) {
+      : item_(catalog.find(Catalog::kValues, ref.attribute("ValueItemTarget").value())),
+        is_bit_(std::string_view(ref.attribute("DataType").value()) == "Bit") {
     if (Field(ref).is_string()) return;
     allowed_.add(ref, "AllowedValues");
     for (const pugi::xml_node each : item_.child("Assignments").children("Assign")) {
@@ -171,11 +185,12 @@ class Choices {
     for (const auto& [name, number] : named_)
       names.push_back(fmt::format("\"{}\" ({})", name, static_cast<double>(number)));
     if (!names.empty()) return fmt::to_string(fmt::join(names, ", "));
-    return allowed_.empty() ? "a number" : allowed_.text();
+    return !allowed_.empty() ? allowed_.text() : is_bit_ ? "true or false" : "a number";
   }
 
  private:
   pugi::xml_node item_;
+  bool is_bit_;
   Ranges allowed_;
   std::vector<std::pair<std::string, Number>> named_;
 };
