@@ -69,3 +69,12 @@ The longest pause, 70 ms, was in a drain, whose median is 14 ms. It was not trac
 With the driver changed to ask for it, p-net also reached cyclic data by the start-up from before PROFINET 2.3. The fallback from one start-up to the other has met no station that needs it.
 
 `tests/e2e/devices/test_profinet.py` fails if the counter does not jump, if frames have no deadline, if a bad status or a difference of modules is ignored, or if a deaf primary stays. `fuzz/profinet_frame.cpp` ran 1.6 million inputs with no finding.
+
+## 300 stations on a host
+
+[The drills on a quiet machine](../docs/internals/measurements.md#profinet) held. Two more ran on four CPUs of the busy one, with all 20 primaries on one host, and six kills of it in a minute.
+
+| Period, cycle | Load of the machine | Verdict | Longest gap | Misses | Trips |
+|---|---|---|---|---|---|
+| 40 ms, 32 ms | About 60 | Held | 1.94 periods | 0 | 0 |
+| 10 ms, 8 ms | Up to 140 | **Late** | 5.06 periods | 411, all in two stalls of 12 and 14 ms with no kill | 0 |
