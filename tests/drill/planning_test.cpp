@@ -90,6 +90,14 @@ TEST(CpuPlan, SimulatedDevicesGetCpusOfTheirOwnAndTheHostsDeviceThreadsGetRoom) 
   EXPECT_GT(plan.work, usual.work);
 }
 
+TEST(CpuPlan, SimulatedDevicesShareTheCpusThatAreLeftOver) {
+  const plant::Plant plant =
+      generated({.hosts = 3, .controllers = "2ms=21", .io = plant::IoKind::enip});
+  const CpuPlan plan = plan_cpus(plant, first_cpus(32), true);
+  EXPECT_GE(plan.devices.size(), 8U);
+  EXPECT_GE(plan.spare.size(), 12U);
+}
+
 TEST(CpuPlan, AnyPlantOnAnyMachineKeepsRealTimeLanesOffSpinningCpus) {
   for (const plant::GenerateOptions& options : std::initializer_list<plant::GenerateOptions>{
            {.hosts = 1, .controllers = "1ms=1"},

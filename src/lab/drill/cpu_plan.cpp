@@ -10,6 +10,7 @@
 #include "lab/devices/simulator.hpp"
 #include "lab/drill/canary.hpp"
 #include "lab/drill/dealing.hpp"
+#include "plant/description/simulated_devices.hpp"
 #include "plant/placement/costs.hpp"
 
 namespace vplc::drill {
@@ -221,6 +222,9 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
       std::max(polled ? available.size() / kCpusPerIdleOne : 0, plan.canary.size()));
   plan.spare.assign(available.begin() + idle, available.end());
   trim(pools, plan.spare.size());
+  // Through a switch the simulator has over twice the work, and devices trip when it is behind.
+  if (plant::has_simulated_devices(plant) && cpus_of(pools) < plan.spare.size())
+    pools[1].cpus += std::min(pools[1].cpus * 3 / 2, (plan.spare.size() - cpus_of(pools)) / 2);
   plan.overloaded =
       std::ranges::any_of(pools, [](const Pool& pool) { return pool.strain(pool.cpus) > 1; });
   const auto take = [&](std::size_t count, Duration period) {
