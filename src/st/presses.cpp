@@ -74,7 +74,8 @@ void Presses::put(ByteSpan image) const {
 
 bool Presses::add(std::span<const Button> buttons, std::uint16_t scans, bool is_halted) {
   const bool stops = std::ranges::all_of(buttons, [](Button each) { return each.stops != 0; });
-  if (age_ != 0 && !stops) return false;
+  // All buttons share one length, which would stretch the shorter of two writes' presses.
+  if (hold_ != 0 && !stops) return false;
   Presses next;
   std::size_t count = 0;
   for (const Button old : buttons_) {
@@ -82,8 +83,8 @@ bool Presses::add(std::span<const Button> buttons, std::uint16_t scans, bool is_
     const bool is_again =
         std::ranges::any_of(buttons, [&](Button each) { return each.bit == old.bit; });
     // A stop is seen by itself. Only one that the program has yet to see can stand for the next.
-    if (stops ? is_again && !is_live && !is_halted : is_again || old.stops != 0) return false;
-    if (is_live && !is_again && (!stops || old.stops != 0)) next.buttons_[count++] = old;
+    if (is_again && !is_live && !is_halted) return false;
+    if (is_live && !is_again && old.stops != 0) next.buttons_[count++] = old;
   }
   if (count + buttons.size() > kMost) return false;
   next.hold_ = std::max(count != 0 ? hold_ : std::uint16_t{}, scans);

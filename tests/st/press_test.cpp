@@ -9,7 +9,7 @@ namespace {
 
 /// Three tasks count the edges of two buttons. `Taken` is reset by the quickest.
 constexpr std::string_view kSource = R"(
-VAR_GLOBAL Jog, Halt, Taken : BOOL; Lamp AT %QX0.0 : BOOL; Takes : INT; END_VAR
+VAR_GLOBAL Jog, Halt, Taken, Nudge : BOOL; Lamp AT %QX0.0 : BOOL; Takes, Nudges : INT; END_VAR
 PROGRAM Counter
 VAR Jogs, Halts : INT; Up, Down : R_TRIG; END_VAR
 Up(CLK := Jog); Down(CLK := Halt);
@@ -17,6 +17,7 @@ Jogs := Jogs + BOOL_TO_INT(Up.Q); Halts := Halts + BOOL_TO_INT(Down.Q);
 END_PROGRAM
 PROGRAM Taker
 IF Taken THEN Takes := Takes + 1; Taken := FALSE; END_IF;
+IF Nudge THEN Nudges := Nudges + 1; END_IF;
 END_PROGRAM
 CONFIGURATION C RESOURCE R ON PLC
 TASK Middle(INTERVAL := T#30ms); TASK Slow(INTERVAL := T#70ms);
@@ -31,7 +32,7 @@ class Press : public testing::Test {
     button.value = 1;
     button.stops = name == "Halt" ? 1 : 0;
     Presses presses(image_);
-    const bool is_taken = presses.add({&button, 1}, 7, is_halted);
+    const bool is_taken = presses.add({&button, 1}, name == "Nudge" ? 1 : 7, is_halted);
     presses.put(image_);
     return is_taken;
   }
@@ -75,6 +76,14 @@ TEST_F(Press, IsSeenOnceByEveryTaskHoweverSoonTheNextComes) {
   scan(14);
   EXPECT_EQ(counts("Jogs"), "100 100 100");
   EXPECT_FALSE(Presses::any_in(image_));
+}
+
+TEST_F(Press, IsNotStretchedByAnotherThatComesForTheSameScan) {
+  ASSERT_TRUE(press("Jog"));
+  while (!press("Nudge")) scan();
+  scan(20);
+  EXPECT_EQ(counts("Jogs"), "1 1 1");
+  EXPECT_EQ(get("Nudges"), "1");
 }
 
 TEST_F(Press, EndsWhenTheProgramResetsIt) {
