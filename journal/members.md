@@ -69,6 +69,26 @@ In the simulator, 1,500 seeds each had one crash, freeze or cut at a random step
 
 It changes no period, and nothing was tried below 10 ms or at full size.
 
+### On b8d111b5
+
+All of these ran on four CPUs of a machine that was busy with compilers. Each run of `bench/renewal.py` grew from 3 hosts to 12, replaced each, changed all periods ten times, and shrank to 3. Every scan was checked.
+
+| Load | Seed | Kills | Confirmed writes | Scans | Longest gap, in periods | Trips, misses, lost writes and new runs |
+|---|--:|--:|--:|--:|--:|--:|
+| 12 controllers with couplers, from 20 to 250 ms | 406 | 30 | 409 | 25,640 | 1.09 | 0 |
+| The same | 375 | 36 | 427 | 24,310 | 1.24 | 0 |
+| The same | 409 | 25 | 402 | 23,511 | 1.09 | 0 |
+| 6 with Modbus devices, from 50 to 250 ms | 575 | 26 | 265 | 5,470 | 1.96 | 0 |
+| 12 with links, from 50 to 250 ms | 582 | 32 | 352 | 15,837 | 1.25 | 0 |
+
+- **One earlier run with Modbus devices failed,** after 9 kills. The script had lengthened periods and left the devices' `watchdog`, so its deploy was rightly refused. It now scales both.
+- In the run with links, one deploy was refused because a host that had just been drained was "in service". It passed when it was given again. That was not traced.
+- The eight scripts that had shown the first problems passed, here and on an earlier build. They move, grow, shrink and heal a plant, change a period, and start beside a missing host.
+
+The [outside check](outside-check-0.8.0.md)'s run `healing` passed six times of six after [the fix for a death during a move](healing.md#a-death-during-a-move), with 55 faults and 9,569 confirmed writes.
+Seeds 6664985 and 16370884, which had stalled, ran on 2aec1109 and on b8d111b5, and seeds 2512116 and 52107 on the second. A seed does not fix the moment of a death, so the simulator's sweep is the better evidence.
+The first two runs shared their CPUs with a sweep of the simulator, and had soft findings: MQTT devices died needlessly 12 times, and the history had three trips that no coupler made, 0.3 s into a cut of two hosts. In three runs a status took about 2 s. None of those was traced.
+
 ## What is argued and not checked
 
 - An heir is named by its number. A former host that is cut off with a deposed primary goes on scanning, and could pass for the heir once a newcomer has its number and is the heir. It drops its copy at the first report that it gets, and numbers are used again only when all eight have been.

@@ -17,8 +17,9 @@ TEST(Storm, SeatsThatAllSayLostWithNoHopeDoNotGoOn) {
 }
 
 // two-false-findings-of-the-simulator.md
-TEST(Upheaval, AResumeBesideASilentHostNeedNotHaveWhatThatAloneAnswered) {
-  EXPECT_THAT(run_history(family_named("upheaval"), 7100259).failures, IsEmpty());
+TEST(Upheaval, AResumeBesideASilentHostNeedsNoLaterForceOrDeploy) {
+  for (const std::uint64_t seed : {7100259, 7200675})
+    EXPECT_THAT(run_history(family_named("upheaval"), seed).failures, IsEmpty()) << seed;
 }
 
 // two-false-findings-of-the-simulator.md

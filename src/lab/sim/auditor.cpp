@@ -98,7 +98,11 @@ void Auditor::confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_
 
 void Auditor::resumed(std::uint32_t controller, wire::Cycle cycle, bool forced, bool spared) {
   ++resumes_;
-  if (spared) confirmed_[controller][0] = std::min(confirmed_[controller][0], cycle);
+  wire::Cycle& values = values_[controller];
+  if (spared) {
+    for (wire::Cycle& last : confirmed_[controller]) last = std::min(last, std::max(values, cycle));
+  }
+  values = std::min(values, cycle);
   for (wire::Cycle& last : std::span(confirmed_[controller]).subspan(forced ? 0 : failed_disks_)) {
     require(forced || cycle >= last, "a resume lost a confirmed write");
     last = std::min(last, cycle);

@@ -56,6 +56,10 @@ class Auditor {
   void read(const verify::ClientRead& answer, wire::Cycle released_before);
   /// A write was confirmed as being on disk, in this cycle.
   void confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_t copies);
+  /// That write was of values.
+  void confirmed_values(std::uint32_t controller, wire::Cycle cycle) {
+    values_[controller] = std::max(values_[controller], cycle);
+  }
   std::uint32_t new_fault_id() { return ++faults_told_; }
   /// The controller may lose state from now on.
   verify::Fault permit_loss(std::uint32_t controller);
@@ -72,8 +76,8 @@ class Auditor {
   }
   /// So many disks may have lost what they had confirmed.
   void excuse_lost_writes(std::size_t disks) { failed_disks_ = std::max(failed_disks_, disks); }
-  /// An operator restarted the controller from this cycle's state. A host that the resume `spared`
-  /// may have been alone with a command, which is answered as on one disk.
+  /// An operator restarted the controller from this cycle's state. If it `spared` a silent host,
+  /// only writes of values must be there. Forces and deploys wait for no third disk.
   void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced, bool spared = false);
   [[nodiscard]] std::uint32_t resumes() const { return resumes_; }
 
@@ -100,6 +104,7 @@ class Auditor {
   std::vector<wire::Cycle> applied_;
   /// By controller, the last write that at least one disk has confirmed, and at least two.
   std::vector<std::array<wire::Cycle, 2>> confirmed_;
+  std::map<std::uint32_t, wire::Cycle> values_;
   /// The last of each controller, by its id.
   std::map<std::uint32_t, Change> changes_;
   /// The last scan of each, and its program's time.

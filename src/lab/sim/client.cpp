@@ -130,7 +130,10 @@ void Client::retry() {
 
 void Client::complete(const Request& request) {
   if (request.kind == Request::Kind::write) {
-    if (!request.bytes.empty()) writes_.back().told.confirmed = request.scan;
+    if (!request.bytes.empty()) {
+      writes_.back().told.confirmed = request.scan;
+      world_.auditor().confirmed_values(controller_, request.scan.cycle);
+    }
     world_.auditor().confirmed(controller_, request.scan.cycle, request.copies);
     const bool has_spare =
         described_.seats.size() > 2 && world_.layout().get() == &world_.setup().plant;
