@@ -29,6 +29,7 @@ There is no queue. A press that finds another waits outside the scan with all of
 - A whole command was one write at first, so a start and a stop in it came together. The node now cuts a command after each pulse.
 - A press that was cut short was refused, though a task could have seen it. A stop that waited for the program was confirmed, though a deploy could lose it. Both are now `unknown`. The flag `unseen` keeps a caller from repeating them.
 - Presses of separate writes that waited for the same scan were made together, and so for one length. A count in a fast task went up by 10 for one press, beside a press for a task of 500 ms. Only stops now join another write's press. Joining those of equal length would have kept more presses a second, but a sliced task can prolong one.
+- A deploy waited for a press, but not for the rest after it, which the new image lacks. Beside deploys, a task of 500 ms counted 9 to 11 of 15 presses in a row. It now counts all.
 
 ## Repeats
 

@@ -14,7 +14,7 @@ using replica::Request;
 
 /// Between them, the two long tasks are nearly always in a run.
 constexpr std::string_view kSource = R"(
-VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; END_VAR
+VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; Go : BOOL; END_VAR
 PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
 VAR InRun : BOOL; END_VAR
@@ -142,30 +142,55 @@ TEST(TaskSlices, NorDoThoseAfterAStall) {
   EXPECT_LE(longest_gap_in_a_run([](Host& host) { host.freeze(1500us); }), 1.4);
 }
 
+void offer_the_change(Scenario& plant) {
+  for (const std::uint32_t host : {0, 1, 2}) {
+    const auto offer = [](Request& request) {
+      request.kind = Request::Kind::offer;
+      request.offered = editions()[1];
+    };
+    ASSERT_EQ(plant.world.call(host, {0, offer, 1s}), Outcome::done);
+  }
+}
+
+Outcome make_the_change(Scenario& plant, Duration patience) {
+  const auto& [from, to] = editions();
+  const auto change = [id = to.id, old = from.id,
+                       plan =
+                           st::plan_online_change(*from.program, *to.program)](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = id;
+    request.edition = old;
+    request.change = {id, plan};
+  };
+  return plant.world.call(0, {0, change, patience});
+}
+
 TEST(TaskSlices, AChangeWaitsForTheEndOfEveryRun) {
   for (std::uint32_t wait = 40; wait < 100; wait += 7) {
     Scenario plant(kShape, sliced_plant(wait));
-    const auto& [from, to] = editions();
-    for (const std::uint32_t host : {0, 1, 2}) {
-      const auto offer = [](Request& request) {
-        request.kind = Request::Kind::offer;
-        request.offered = editions()[1];
-      };
-      ASSERT_EQ(plant.world.call(host, {0, offer, 1s}), Outcome::done);
-    }
+    offer_the_change(plant);
     plant.run_periods(wait);
-    const auto change = [id = to.id, old = from.id,
-                         plan =
-                             st::plan_online_change(*from.program, *to.program)](Request& request) {
-      request.kind = Request::Kind::write;
-      request.id = id;
-      request.edition = old;
-      request.change = {id, plan};
-    };
-    ASSERT_EQ(plant.world.call(0, {0, change, 150ms}), Outcome::done);
+    ASSERT_EQ(make_the_change(plant, 150ms), Outcome::done);
     plant.run_periods(100);
-    expect_only_whole_runs(plant, to);
+    expect_only_whole_runs(plant, editions()[1]);
   }
+}
+
+TEST(TaskSlices, AChangeWaitsUntilTheTasksHaveSeenAPressEnd) {
+  constexpr std::uint16_t kScans = 200;
+  Scenario plant(kShape, sliced_plant(1));
+  offer_the_change(plant);
+  const auto press = [](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = 1;
+    const st::Program& program = *editions()[0].program;
+    request.presses = {{.bit = 8 * program.find_tag("Go").region.offset, .value = 1}};
+    request.press_scans = kScans;
+  };
+  ASSERT_EQ(plant.world.call(0, {0, press, 3s}), Outcome::done);
+  const Duration released = plant.world.now();
+  ASSERT_EQ(make_the_change(plant, 3s), Outcome::done);
+  EXPECT_GE(plant.world.now() - released, (kScans - 10) * plant.shape.period);
 }
 
 TEST(TaskSlices, ARunGoesOnAfterAStopAndBeginsAnewAfterAFault) {

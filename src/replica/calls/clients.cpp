@@ -233,7 +233,10 @@ void Clients::wait_for_presses(Image& image) {
     const Request& request = *entry.request;
     if (entry.stage != Stage::waiting) continue;
     if (request.change || request.force_command == ForceCommand::set) {
-      if (presses.is_held() && !ledger.halted()) entry.stage = Stage::held;
+      // A new program knows nothing of the rest after a press, so a slow task would take the next
+      // press for the same one.
+      const bool would_end_a_rest = request.change && st::Presses::any_in(image.program());
+      if ((presses.is_held() || would_end_a_rest) && !ledger.halted()) entry.stage = Stage::held;
     } else if (!request.presses.empty() && !is_repeat(request, ledger) &&
                !refusal_of(request, image) &&
                !presses.add(request.presses, request.press_scans, ledger.halted())) {
