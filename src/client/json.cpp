@@ -126,6 +126,7 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "stand_ins", seat.stand_ins);
   put_halts(json, seat.status.halts);
   if (seat.status.lacks_inputs) json["lacks_inputs"] = true;
+  if (seat.status.may_be_deposed) json["may_be_deposed"] = true;
   if (seat.status.owes_removed) json["owes_removed"] = true;
   if (seat.status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", seat.locked_couplers);
@@ -176,6 +177,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "stand_ins", seat.stand_ins);
   take_halts(json, seat.status.halts);
   take_if_present(json, "lacks_inputs", seat.status.lacks_inputs);
+  take_if_present(json, "may_be_deposed", seat.status.may_be_deposed);
   take_if_present(json, "owes_removed", seat.status.owes_removed);
   take_if_present(json, "outputs_unknown", seat.status.outputs_unknown);
   take_if_present(json, "locked_couplers", seat.locked_couplers);

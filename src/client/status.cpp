@@ -371,6 +371,17 @@ void require_proof_of_loss(const plant::Controller& controller, const PlantStatu
   status.stranded = std::move(unsure);
 }
 
+/// Whether a controller whose primary has halted may run on the hosts that could not be asked. A
+/// rival takes over with the voters, and a majority of the seats can begin a new run.
+bool may_run_elsewhere(const plant::Controller& controller, const PlantStatus& plant,
+                       const ControllerStatus& status, std::size_t unasked) {
+  if (status.state != State::stopped && status.state != State::faulted) return false;
+  if (unasked == 0 || !status.primary || !plant.hosts[*status.primary]) return false;
+  const replica::SeatStatus* const primary = seat_on(*plant.hosts[*status.primary], controller);
+  return (primary != nullptr && primary->may_be_deposed) ||
+         (!status.silent_couplers.empty() && 2 * unasked > controller.seats.size());
+}
+
 }  // namespace
 
 std::string_view name_of(State state) {
@@ -469,9 +480,10 @@ void mark_unknown(const plant::Plant& plant, PlantStatus& status) {
     const auto is_unasked = [&](std::uint32_t host) {
       return !status.hosts[host] && !status.not_running.contains(host);
     };
+    const std::size_t unasked = std::ranges::count_if(hosts, is_unasked);
     // A host that boots while it is cut off knows nothing of the others' run.
-    if (controller.state == State::starting &&
-        2 * std::ranges::count_if(hosts, is_unasked) >= std::ssize(hosts)) {
+    if ((controller.state == State::starting && 2 * unasked >= hosts.size()) ||
+        may_run_elsewhere(plant.controllers[index], status, controller, unasked)) {
       std::ranges::copy_if(hosts, std::back_inserter(controller.unasked), is_unasked);
       controller.state = State::unknown;
     }

@@ -187,7 +187,7 @@ void SeatWatch::update(History& history, const Look& look) {
   if (const auto time = runs ? states_.locked.update(locked, look, 3 * settling) : std::nullopt) {
     record_couplers(history, look, "couplers_locked", "couplers_unlocked", locked, *time);
   }
-  if (seat.may_be_deposed) {
+  if (seat.may_be_deposed && seat.members == 0) {
     states_.degraded = {};
     return;
   }

@@ -97,7 +97,7 @@ struct SeatStatus {
   RunState state = RunState::starting;
   /// These have an operator's stop at once, and `state` only when no takeover can undo it.
   Halts halts;
-  /// It hears neither a member nor a voter, so its heir may have taken over.
+  /// It hears no majority of its voters, so a rival may have taken over.
   bool may_be_deposed = false;
   /// The standbys that are in sync, best first.
   SeatIndex standby = wire::kNoSeat;

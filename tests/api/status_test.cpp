@@ -67,6 +67,32 @@ TEST_F(StatusTest, AHostThatBootsWhileCutOffDoesNotMakeItStarting) {
   EXPECT_THAT(status.controllers[kMixer].unasked, testing::ElementsAre(1, 2));
 }
 
+TEST_F(StatusTest, AHaltedPrimaryIsNotBelievedIfHostsThatCouldNotBeAskedMayHaveTakenOver) {
+  const auto shown = [&](client::PlantStatus status, std::set<std::uint32_t> not_running = {}) {
+    status.not_running = std::move(not_running);
+    mark_unknown(plant_, status);
+    return to_json(plant_, status);
+  };
+  const SeatStatus standby{.role = Role::standby};
+  for (const RunState state : {RunState::stopped, RunState::faulted}) {
+    const auto is_believed =
+        HasSubstr(fmt::format(R"("state":"{}")", name_of(client::state_of(state))));
+    SeatStatus primary{.role = Role::primary, .state = state};
+    EXPECT_THAT(shown(seen_as({primary, standby})), is_believed);
+    client::PlantStatus blind = seen_as({primary});
+    EXPECT_THAT(shown(blind), is_believed);
+    blind.controllers[kMixer].silent_couplers = {"io"};
+    EXPECT_THAT(shown(blind), testing::Not(is_believed));
+    EXPECT_THAT(shown(blind, {1}), is_believed);
+
+    primary.may_be_deposed = true;
+    EXPECT_THAT(shown(seen_as({primary, standby})),
+                HasSubstr(R"("state":"unknown","unasked":["c"])"));
+    EXPECT_THAT(shown(seen_as({primary, standby}), {2}), is_believed);
+    EXPECT_THAT(shown(seen_as({primary, standby, {}})), is_believed);
+  }
+}
+
 TEST_F(StatusTest, NoForcedResumeIsAdvisedForAControllerThatRuns) {
   const SeatStatus cut_off{
       .controller = plant_.controllers[kMixer].id, .role = Role::lost, .awaited = 0b011};

@@ -153,6 +153,21 @@ TEST(StuckClaim, ALonePrimaryThatIsCutOffKnowsThatItMayBeDeposed) {
   EXPECT_TRUE(plant.host(0).status(0).may_be_deposed);
 }
 
+TEST(StuckClaim, SoDoesOneThatIsCutOffTogetherWithAStandby) {
+  Scenario plant({.hosts = 5, .standbys = 2, .period = 20ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.run_periods(20);
+  const replica::SeatStatus before = plant.host(0).status(0);
+  ASSERT_EQ(before.role, Role::primary);
+  ASSERT_NE(before.second_standby, wire::kNoSeat);
+  EXPECT_FALSE(before.may_be_deposed);
+  plant.world.cut(plant.world.around(bit(0) | bit(before.standby)), 3s);
+  plant.world.run_for(2s);
+  ASSERT_EQ(plant.host(before.second_standby).status(0).role, Role::primary);
+  ASSERT_EQ(plant.host(0).status(0).role, Role::primary);
+  EXPECT_TRUE(plant.host(0).status(0).may_be_deposed);
+}
+
 TEST(StuckClaim, ASeatThatIsCutOffDoesNotVouchForTheOthers) {
   Scenario plant({.clients = 0});
   plant.world.excuse_deadlines();

@@ -145,8 +145,10 @@ void add_host(Exposition& out, const client::HostReport& report) {
 void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   out.begin("controller_state", "1 for the state that the primary is in.");
   for (const Seat& seat : primaries) {
+    const bool is_in_doubt =
+        seat.stands_still || (seat.status.may_be_deposed && !is_running(seat.status.state));
     const client::State state =
-        seat.stands_still ? client::State::unknown : client::state_of(seat.status.state);
+        is_in_doubt ? client::State::unknown : client::state_of(seat.status.state);
     out.sample(1, seat.labels + "," + label("state", name_of(state)));
   }
   out.begin("controller_halted", "1 for each reason why its program does not run, and else 0.");

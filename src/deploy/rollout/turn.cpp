@@ -11,6 +11,9 @@ namespace {
 
 bool may_run(const client::ControllerStatus& seen) {
   if (seen.state == client::State::stopped || seen.state == client::State::faulted) return false;
+  // Its copies within reach are halted, whatever runs beyond a cut.
+  if (seen.halts != replica::Halts{} && seen.state == client::State::unknown && !seen.stands_still)
+    return false;
   return seen.primary || seen.state == client::State::degraded || !seen.unasked.empty() ||
          !seen.stranded.empty();
 }

@@ -869,8 +869,10 @@ void Primary::describe(SeatStatus& status) const {
   }
   const bool in_sync = status.standby != wire::kNoSeat;
   status.role = Role::primary;
-  status.may_be_deposed = group_.size() == 0 && !group_.sealed() && voters_heard() == 0 &&
-                          copy_.samples.voters_heard_at(copy_.held.cycle - 1, copy_.roster()) == 0;
+  const CouplerSet heard =
+      voters_heard() | copy_.samples.voters_heard_at(copy_.held.cycle - 1, copy_.roster());
+  status.may_be_deposed =
+      !group_.sealed() && copy_.roster().members() != 0 && !copy_.roster().is_majority(heard);
   status.witnesses = witnesses_among(copy_.roster().members());
   const std::uint64_t copies = bit(copy_.context.spec.seat) | status.members;
   status.lacks_witness = in_sync && (lone_witness_among(copy_.roster().members()) & copies) != 0;

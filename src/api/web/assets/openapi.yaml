@@ -838,6 +838,7 @@ components:
           items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
+        may_be_deposed: {type: boolean, description: "From the owner: it hears no majority of its voters, so another copy may have taken over"}
         owes_removed: {type: boolean, description: It still tries to send safe values to a device that a deploy has removed}
         locked_couplers: *texts
         maybe_locked_couplers: *texts
