@@ -784,3 +784,18 @@ A model that wrote none of these changes read each difference from ff768755.
 | `Machine` replays no scan that ran a slice | As strict for any other scan. The listing gives up on such a scan too, and marks and both builds are still compared |
 | `generate_test` demands four free seats for stock devices, in place of the first three of the couplers' plant | Gone with its feature. It no longer says which hosts |
 | A test of `Terminals` has a new name, and the simulated stock line waits for all its devices | As strict |
+
+## Slices in a takeover, the audit of resumes and adapters' paths, by a second reader
+
+A model that wrote none of these changes read each difference. It built nothing, so it ran no mutant.
+
+| Change | Verdict of a model tester |
+|---|---|
+| `expect_only_whole_runs` has the program count runs that were given up, where it looked for a scan between runs | As strict for a run that is given up or ends twice, and it no longer depends on phases. **Narrower for one that never ends:** both tasks count in `Ended`, so the continuous one can make the two ends alone, and the 110 periods are over before an overrun faults. A count for each task would mend that |
+| `Auditor::resumed` demands only writes of values of a resume beside a silent host | As strict for values, on however many disks, and for other resumes. **Weaker, with a reason,** for a later call with no values: forces end with a resume, which also runs the newest revision. The excuse covers every such call, even if a disk that answered had it, and the auditor does not ask whether the resume began stopped |
+| `judge_pace` begins one longest period after a change to a shorter one | The same for a plant whose periods stay. **Narrower, with a reason,** by that time after each such change. The tolerance is the same |
+| `bench/renewal.py` scales `watchdog` and `poll` with the period, and lengthens `own_watchdog` | As strict. A plant of couplers has none of those keys, and one of stock devices could not run. A device's own watchdog is now up to five times as many periods, so a trip there rests on `watchdog` |
+| `load_test` refuses a period of 499 us, where it refused 500 us | Stricter, since it is now just below the limit. `direct_devices_test` has a period of 500 us |
+| The 14 further adapters of `AdapterPaths` have `hold_inputs` | **Weaker for `APrimaryThatIsCutFromAnyOfThemHandsOver`.** Seven of its seeds cut only one of those. Its trip used to halt the line, which `longest_gap` saw. Now a handover passes after 20 periods, where the watchdog is six. Only the test of adapters that are off needs the key. On real processes with 16 vital adapters, four such cuts each moved the controller within 2.5 periods |
+| `AdaptersThatAreOftenLateBringNoStorm` has adapters that are late by turns, and allows four connections to each in place of six | Stricter in its limit, over the same 8 s. Adapters that are always late no longer have a test there |
+| `line_of_adapters` takes an originator | As strict. The older tests keep the default |

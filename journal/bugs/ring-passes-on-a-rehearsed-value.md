@@ -32,3 +32,12 @@ So the values would have to be a fixed point of the ring, and two programs that 
 To run the rehearsals as real scans with safe outputs is the first choice again: the first of them takes an old value, and a latch that it sets stays.
 
 The second choice is the nearest safe one, since its value follows from inputs that all members had within the last few rounds. Only a stated value ends the bug, which is why a deploy demands one.
+
+### A second reader's verdict
+
+A model tester that wrote none of this agrees: no rule gives every ring a first scan whose values are both real and current. The two histories settle the second choice, and `Got + 1` settles holding B to its rehearsal.
+
+The heading claims more than that in two ways.
+
+- The argument is about a rule for all rings. It does not show that each ring must start wrongly. If no link's value follows from another's, a fixed point exists, and only B's stop or loss before its scan is left.
+- Two choices do avoid a value that no scan had. B's last real value is one that a scan had, though it is stale. Waiting gives no wrong value at all, and costs the line until somebody deploys. So this bug is the price of two decisions, that no interlock is stale and that an upgrade stops no line. The reader agrees with both.
