@@ -345,7 +345,7 @@ PYTHONPATH=tests/e2e:tests/mqtt:tests/opcua:.cache/asyncua/lib/python3.11/site-p
 
 ## The full plant, before 0.6.0
 
-A model tester that wrote none of the product listed the promises of the brief and the manual, and only then read this entry. Nothing had yet judged these from outside:
+A model tester that wrote none of the product listed the promises of the requirements and the manual, and only then read this entry. Nothing had yet judged these from outside:
 
 - a status or a subscription's quality against what couplers did meanwhile;
 - stock devices, two networks, stops or bad disks in a large plant;

@@ -9,11 +9,11 @@ The program was a build of 0.8.0 in progress, so the check must be repeated on t
 
 | Source | Promise | How the record is checked |
 |---|---|---|
-| The brief | Outputs leave only after a standby has their scan, or are flagged. With no copy they go safe | No unflagged output while all other hosts are dead. No count falls except in a resume |
-| The brief | A coupler takes rising cycles from one copy | Every frame's cycle, epoch and host |
-| The brief | Outputs are fresh within two periods, or safe | Gaps at each controller's first coupler in single faults. None is held past its watchdog |
-| The brief | Outputs equal those of a run with no fault | Each scan carries a hash of its history, which the checker works out again |
-| [Faults](../docs/faults.md) | A confirmed write survives crashes and one bad disk, and is made once, in one scan | The program books each write with its scan |
+| [Faults](../docs/faults.md) | Outputs leave only after a standby has their scan, or are flagged. With no copy they go safe | No unflagged output while all other hosts are dead. No count falls except in a resume |
+| Faults | A coupler takes rising cycles from one copy | Every frame's cycle, epoch and host |
+| Faults | Outputs are fresh within two periods, or safe | Gaps at each controller's first coupler in single faults. None is held past its watchdog |
+| Faults | Outputs equal those of a run with no fault | Each scan carries a hash of its history, which the checker works out again |
+| Faults | A confirmed write survives crashes and one bad disk, and is made once, in one scan | The program books each write with its scan |
 | [Internals](../docs/internals/promises.md) | Reads, streams, panels, MQTT and links show one scan, and never go back | Each value is matched with its scan |
 | Internals | Only `start` ends a stop, only a reset a lock. Forces and deploys outlive takeovers | Outputs and scans after each confirmed command |
 | Internals | The status and the history tell what happened | Both are compared with the couplers' log and the commands |
@@ -24,7 +24,7 @@ The program was a build of 0.8.0 in progress, so the check must be repeated on t
 
 ## What is weaker than in 0.7.0
 
-This compares the manuals. The brief's five promises and that of confirmed writes are unchanged. Receipts, resumes after a stop on one disk, and stopped deploys promise more.
+This compares the manuals. The five main promises and that of confirmed writes are unchanged. Receipts, resumes after a stop on one disk, and stopped deploys promise more.
 
 - **A number or text that an MQTT command names twice, with no pulse between, gets only its last value,** with an alarm. At most three pulses may overlap.
 - A pulse of an output, or of a tag that a link takes, is refused.
