@@ -85,3 +85,15 @@ Now it had all after 11 s, and kept its stream through three deploys. In the fir
 
 **The stream that [stayed stale](outside-check-0.8.0.md#the-repeat-on-df7153f9) is not explained.** Its record is gone, and one run of its seed with these changes passed. The code has two ways to it.
 One is the read that is never answered, if the seat came back before the subscriber's host had seen it go. The other remains: a host that cannot take up one amendment takes up none, so its subscriptions do not ask a stand-in that has become a primary.
+
+**The question for the release:** do 200,000 tags meet their target in three runs on 32 cores that nothing else uses? Thirty hosts need more CPU than a shared machine has to spare.
+
+Commit 3e5612e8 ran on such a machine, with two deaths in 24 s. Its hypervisor took up to 2% of the CPU time. No value went back, was skipped or was not good. Times are 99th percentiles in ms.
+
+| Client | Calm | In a death | Hosts' peak, median and most, MB |
+|---|---|---|---|
+| HTTP | 30, 28, 25 | 29, 28, 26 | 44 and 128 |
+| MQTT, with the node as the victim | 66, 66, 67 | 2,880, **3,066, 3,001** | 76 and 152 |
+| The same with commit 5aba1302, afterwards | 66, 67 | **3,280, 3,227** | 102 and 192 |
+
+So the target of 3 s in the node's death is missed in two runs of three, and the earlier 2,505 ms were a quicker machine's or a luckier run's. [What stands in the way](#what-stands-in-the-way) is unchanged.

@@ -130,3 +130,50 @@ To try next: give the simulator a machine's limit of packets, so that this shows
 ## For the release
 
 **The question:** on 32 cores that nothing else uses, do the start, a rack's death, a calm host and a deploy meet their targets in three runs each, and where does a deploy's time go then? A shared machine doubles these times, so it cannot tell.
+
+### Start, rack and calm
+
+Release 0.7.0 and commit 2611ca1e took turns on one machine, which lost under 1% of its CPU time. The calm figures are of two spells of 3 s, from 9 s after the start.
+
+| Build | Start: s, GB, trips | Calm, ms a second | Rack back, s, and trips from its death on | The largest host, MB |
+|---|---|---|---|---|
+| 0.7.0 | **Not over in 50 s,** as the machine's first | | | |
+| New | 16.2, 28.6, 0 | 27.0, 25.7 | 11.0, 0 | 173 |
+| 0.7.0 | 14.5, 27.2, **29** | 33.3, 46.3 | Not run | 138 |
+| New | 14.4, 27.3, 0 | 25.7, 24.3 | 11.3, 0 | 168 |
+| 0.7.0 | 12.5, 26.5, **2** | 33.7, 33.3 | Not run | 159 |
+| New | 13.8, 27.4, 0 | 24.3, 26.0 | 12.5, 0 | [**280**](bugs/one-host-of-300-passes-256-mb.md) |
+
+On another machine the hypervisor took 34 to 58% of the CPU time in the second of two starts, and **neither was over in 70 s.** They had 975 and 47 controllers protected. So a start that has only half of those cores does not take twice as long, but stalls.
+
+### A calm host
+
+Saves were the largest part outside the kernel, with 14%. A lane now copies only the stretches of 1 KB that differ from its last save, and the store compares only those with the log. That needs no checksum, since it goes by comparing and not by marks.
+These are ms a second for each of 30 hosts on a busy machine, from one run each.
+
+| Build | Lanes | Store | API and other threads | All | Ratio |
+|---|---|---|---|---|---|
+| 0.7.0 | 24.3 | 3.0 | 3.7 | 31.1 | |
+| Before | 17.5 | 3.0 | 4.9 | 25.3 | 0.82 |
+| After | 17.2 | 1.9 | 5.2 | 24.4 | 0.78 |
+
+**The target of 0.6 is still missed,** by 5.7 ms. In the profile before the change, 14% was lanes going to sleep and waking 130 times a second, 12% sending, 12% the talk of healing, history and tokens, 7% the lanes' half of a save, and 7% publishing the seats' status.
+Halving all five would only just do. The first two need a slow lane to let datagrams gather, which changes when it answers, so that was not tried.
+
+### A deploy
+
+It had become slower, and took 5.8 to 5.9 s on a machine where it now takes 3.6 to 4.4. Three new steps searched all 20,000 controllers for each one, which was 46% of the main thread's time. A search now begins where the last one ended, and a controller whose settings stay gets no trial.
+On the quiet machine four deploys took 3.12, 2.95, 3.05 and 3.25 s, so that only won back what had been lost. **The target of 2 s is still missed.** This is one deploy of 3.76 s on the slower machine.
+
+| ms | Step |
+|---|---|
+| 200 | Reading the description |
+| 470 | Decoding the newest revision, and its plant |
+| 450 | Asking the hosts, and comparing with them |
+| 560 | Planning |
+| 730 | Review, shipping code, more questions to the hosts, and seats |
+| 520 | Noting the folder's base, and storing the revision |
+| 290 | Rolling out |
+| 540 | The rest of the watch for fresh faults |
+
+No pass takes over 250 ms. Running those that are independent side by side would save about 450 ms, by this table, and still miss. It needs a revision that is decoded, planned and stored only where it differs.
