@@ -54,7 +54,7 @@ Then 900 stations on three hosts, on 32 quiet cores, for 42 s with 8 kills, in t
 
 No run had a miss or a trip, excused or not. The simulator's stalls are not explained. One of 174 ms would have tripped a station that was in service, so they probably fell in the start or the end of the run.
 
-A station gets two frames of outputs in a period here, a scan's own and a repeat. `vplc check` and the plan for CPUs count one for each cycle, at an adapter's cost. Periods under 10 ms were not drilled.
+A station gets two frames of outputs in a period here, a scan's own and a repeat. `vplc check` and the plan for CPUs first counted one for each cycle at an adapter's cost, which was 20% low. They now count the mean of the frames in and out, which is 2 to 8% high. Periods under 10 ms were not drilled.
 
 ## What a revision keeps of a GSDML file
 

@@ -9,12 +9,25 @@
 
 namespace vplc {
 
+namespace {
+
+/// As "port-001" or "port-001-00002", which the standard keeps for ports.
+bool is_like_port(std::string_view label) {
+  std::string shape(label);
+  std::ranges::replace_if(
+      shape, [](char each) { return each >= '0' && each <= '9'; }, '0');
+  return shape == "port-000" || shape == "port-000-00000";
+}
+
+}  // namespace
+
 bool is_station_name(std::string_view name) {
   constexpr std::size_t kLongestLabel = 63;
   constexpr auto kNowhere = std::string_view::npos;
   const bool is_like_address =
       name.find_first_not_of("0123456789.") == kNowhere && std::ranges::count(name, '.') == 3;
   if (name.size() > kMaxProfinetNameBytes || is_like_address ||
+      is_like_port(name.substr(0, name.find('.'))) ||
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-.") != kNowhere)
     return false;
   for (std::size_t at = 0; at <= name.size();) {

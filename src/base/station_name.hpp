@@ -10,7 +10,8 @@ namespace vplc {
 
 bool is_station_name(std::string_view name);
 inline constexpr std::string_view kStationNameRule =
-    R"(a station name such as "valves-1": small letters, digits, and inner hyphens and dots)";
+    R"(a station name such as "valves-1": small letters, digits, and inner hyphens and dots, )"
+    R"(but not like "port-001" or an IP address)";
 
 /// As in "76:70:00:00:00:01". The first byte is bits 40 to 47. Hyphens may stand for the colons.
 std::optional<std::uint64_t> parse_mac(std::string_view text);

@@ -25,6 +25,20 @@ TEST(DeviceMoves, AreThoseToAnotherControllerAtAnotherField) {
   EXPECT_THAT(device_moves(from, with_pump("capper", 1)), IsEmpty());
 }
 
+TEST(DeviceMoves, AStationIsKnownByItsName) {
+  const auto with_station = [](const std::string& controller, const std::string& name,
+                               std::uint32_t ip) {
+    plant::Plant plant = with_pump(controller, 0);
+    plant.controllers[0].io.couplers.resize(1);
+    plant.controllers[0].io.devices = {
+        {.address = {ip, kProfinetPort}, .profinet = ProfinetStation{.name = name}}};
+    return plant;
+  };
+  EXPECT_EQ(device_moves(with_station("filler", "a", 1), with_station("capper", "a", 2)).size(), 1);
+  EXPECT_THAT(device_moves(with_station("filler", "a", 1), with_station("capper", "b", 2)),
+              IsEmpty());
+}
+
 TEST(DeviceMoves, AreAllBetweenControllersIfEitherDrivesTheAddressItself) {
   plant::Plant direct = with_pump("capper", 0, 2);
   direct.controllers[0].io.couplers.resize(1);

@@ -52,6 +52,15 @@ TEST_F(Capacity, StockDevicesCountOnTheirPrimary) {
   EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("the stock devices of")));
 }
 
+TEST_F(Capacity, AStationCostsNoLessThanWasMeasured) {
+  // From docs/internals/measurements.md: two frames of outputs in a period, at up to 12 µs.
+  for (const int scale : {1, 2}) {
+    const DeviceMap station{.profinet = ProfinetStation{.cycle = scale * 8ms}};
+    const double measured = 200 * 12e-6 / scale;
+    EXPECT_NEAR(cpu_of_device(station, scale * 10ms), measured * 1.05, measured * 0.05);
+  }
+}
+
 TEST_F(Capacity, ALinkCarriesEveryChangedByte) {
   Plant plant = generated({.hosts = 3, .controllers = "2ms=1", .couplers = 1});
   for (Host& host : plant.hosts) host.link_bits_per_second = 100'000'000;

@@ -114,6 +114,7 @@ TEST_F(Gsdml, SubmodulesFollowTheSameRules) {
 }
 
 TEST_F(Gsdml, AWrongModuleOrSlotListsTheRightOnes) {
+  EXPECT_THAT(refusal(text("")), HasSubstr("Name its 'modules'"));
   EXPECT_THAT(refusal(text("'XY'")),
               AllOf(HasSubstr("plant.toml:12: a.xml: there is no module 'XY'"),
                     HasSubstr("\"AI2\": AI 2, in slot 1 to 4, 6"), HasSubstr("DRIVE")));
@@ -158,6 +159,10 @@ TEST_F(Gsdml, AFaultyFileIsRefusedOnlyForWhatIsUsed) {
   EXPECT_THAT(refusal_of(""), HasSubstr("not well-formed"));
   edit_file("iso-8859-1", "utf-8");
   EXPECT_EQ(refusal_of("'Limit in °C' = 1"), "accepted");
+  edit_file("Limit in", "Limit \x96");
+  EXPECT_EQ(refusal_of("'Limit – °C' = 1"), "accepted");
+  write_file(folder_ / "a.xml", "PK\3\4");
+  EXPECT_THAT(refusal_of(""), HasSubstr("Unpack it"));
   write_file(folder_ / "a.xml", "<Device/>");
   EXPECT_THAT(refusal_of(""), HasSubstr("not a GSDML file"));
 }

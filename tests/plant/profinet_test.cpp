@@ -53,7 +53,8 @@ TEST_F(Profinet, ItsTimeoutOutlastsItsWatchdogByTwoPeriods) {
 }
 
 TEST_F(Profinet, ItsNameAndAddressAreItsAlone) {
-  for (const std::string name : {"", "Valves", "a_b", "-a", "a..b", "a.", "1.2.3.4"})
+  for (const std::string name :
+       {"", "Valves", "a_b", "-a", "a..b", "a.", "1.2.3.4", "port-001", "port-001-00002.a"})
     expect_refusal(station(kModules, "", name), "a station name such as");
   expect_refusal(station(kModules, "", "a", "10.0.0.1"), "and the host a");
   expect_refusal(station() + station(kModules, "", "b"), "the address 10.0.0.50 belongs to both");

@@ -46,6 +46,10 @@ DevicesByField filtered(DevicesByField devices, const auto& is_kept) {
 
 }  // namespace
 
+bool is_same_station(const DeviceMap& one, const DeviceMap& other) {
+  return one.profinet && other.profinet && one.profinet->name == other.profinet->name;
+}
+
 std::vector<std::string> device_moves(const plant::Plant& from, const plant::Plant& to) {
   std::vector<std::string> lines;
   const std::vector<Use> earlier = uses_of(from);
@@ -53,7 +57,8 @@ std::vector<std::string> device_moves(const plant::Plant& from, const plant::Pla
     for (const Use& old : earlier) {
       const bool either_is_direct = old.field.empty() || use.field.empty();
       if (either_is_direct && old.controller != use.controller &&
-          old.device->shares_an_address(*use.device)) {
+          (old.device->shares_an_address(*use.device) ||
+           is_same_station(*old.device, *use.device))) {
         lines.push_back(
             fmt::format("the device at {} would have two masters. Remove it from {} in one deploy, "
                         "and add it to {} in the next",

@@ -5,6 +5,9 @@
 
 namespace vplc::deploy {
 
+/// A PROFINET station is known by its name, whatever address it is given.
+bool is_same_station(const DeviceMap& one, const DeviceMap& other);
+
 /// A line for each Modbus device that would pass to another controller at another field. Fields do
 /// not hear of each other, so it would have two masters for a time.
 std::vector<std::string> device_moves(const plant::Plant& from, const plant::Plant& to);

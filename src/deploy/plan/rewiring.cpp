@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "deploy/plan/device_moves.hpp"
 #include "model/catalog.hpp"
 
 namespace vplc::deploy {
@@ -80,7 +81,7 @@ std::string obstacle_to(const plant::Controller& running, const IoMap& io) {
       const DeviceMap* const next = io.device_of(come);
       const bool would_clash = old != nullptr && next != nullptr &&
                                (old->enip || io.is_direct() || old->setup != next->setup) &&
-                               old->is_same_unit(*next);
+                               (old->is_same_unit(*next) || is_same_station(*old, *next));
       if (io.couplers[come].name != running.io.couplers[gone].name && !would_clash) continue;
       if (old != nullptr && next != nullptr && old->enip && next->enip &&
           (old->enip->rpi != next->enip->rpi || old->enip->timeout() != next->enip->timeout())) {

@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <tuple>
+
 #include "base/address.hpp"
 #include "base/station_name.hpp"
+#include "device/profinet/arp_entry.hpp"
 
 namespace vplc::profinet {
 namespace {
@@ -12,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatienceForIdentity = 500ms;
 constexpr Duration kPatienceForNamesake = 100ms;
+constexpr Duration kPatienceForHolder = 200ms;
 constexpr Duration kPatienceForSetting = 1s;
 constexpr int kMostTries = 3;
 
@@ -53,6 +57,21 @@ void Search::check(const Identity& found) const {
   }
 }
 
+bool Search::is_address_free(std::uint64_t station, Instant now) {
+  if (is_loopback({ip_})) return true;
+  const ArpEntry entry(ip_, interface_);
+  if (!std::exchange(has_asked_, true)) {
+    if (!entry.forget()) return true;
+    entry.ask();
+    due_ = now + kPatienceForHolder;
+    return false;
+  }
+  const std::uint64_t holder = entry.holder().value_or(station);
+  if (holder == station) return true;
+  throw std::runtime_error(fmt::format("its address {} is in use by another machine, {}",
+                                       format_ip(ip_), format_mac(holder)));
+}
+
 std::optional<std::uint64_t> Search::step(Instant lease, Instant now) {
   if (now < due_) return std::nullopt;
   const std::uint64_t own = station_.controller_mac;
@@ -67,7 +86,13 @@ std::optional<std::uint64_t> Search::step(Instant lease, Instant now) {
     return std::nullopt;
   }
   check(*found_);
-  if (found_->ip == ip_ || refusal_ == "") return found_->mac;
+  if (found_->ip == ip_ || refusal_ == "") {
+    // The kernel may know the station that this one replaces, or that nobody has answered.
+    if (is_setting_ || (known_ != 0 && known_ != found_->mac))
+      std::ignore = ArpEntry(ip_, interface_).forget();
+    return found_->mac;
+  }
+  if (!is_setting_ && !is_address_free(found_->mac, now)) return std::nullopt;
   if (!std::exchange(is_setting_, true)) {
     ticket_ = user_.new_ticket();
     tries_ = 0;

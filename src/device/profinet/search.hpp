@@ -21,6 +21,8 @@ class Search {
 
  private:
   void check(const Identity& found) const;
+  /// False until it is due again. Throws if another machine has the address.
+  bool is_address_free(std::uint64_t station, Instant now);
 
   const ProfinetStation& station_;
   std::uint32_t ip_;
@@ -32,6 +34,7 @@ class Search {
   int tries_ = 0;
   std::optional<Identity> found_;
   std::uint64_t namesake_ = 0;
+  bool has_asked_ = false;
   bool is_setting_ = false;
   std::optional<std::string> refusal_;
 };

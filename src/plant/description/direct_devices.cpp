@@ -45,8 +45,10 @@ void check_direct_addresses(const Plant& plant) {
         if (other == &controller || !(other->io.is_direct() || controller.io.is_direct())) continue;
         throw InputError(fmt::format(
             "{}:{}: {} uses {} too, and the two would connect to it from different machines. Give "
-            "all its units to one controller, or put them behind one field",
-            plant.file.string(), controller.source_line, other->name, address));
+            "all its units to one controller, or {}",
+            plant.file.string(), controller.source_line, other->name, address,
+            device.profinet ? "give each station an address of its own"
+                            : "put them behind one field"));
       }
     }
   }

@@ -105,6 +105,11 @@ void lay_out(const Value& where, ProfinetStation& station, CouplerMap& coupler) 
     outputs += each.outputs;
     last = &each;
   }
+  if (inputs + outputs == 0) {
+    where.refuse(
+        "nothing that is plugged into this station has inputs or outputs. Name its 'modules', and "
+        "for a drive a telegram among their 'submodules'");
+  }
   fit_size(where, inputs, "inputs", coupler.inputs.size);
   fit_size(where, outputs, "outputs", coupler.outputs.size);
   const std::size_t bytes = std::max(station.frame_bytes(true), station.frame_bytes(false));

@@ -24,6 +24,26 @@ bool is_utf8(std::string_view text) {
   return owed == 0;
 }
 
+/// Files that say ISO-8859-1 often have the further letters of this one.
+std::u16string from_windows_1252(std::string_view bytes) {
+  constexpr std::u16string_view kFrom128 = u"€?‚ƒ„…†‡ˆ‰Š‹Œ?Ž??‘’“”•–—˜™š›œ?žŸ";
+  static_assert(kFrom128.size() == 32);
+  std::u16string text;
+  for (const unsigned char byte : bytes)
+    text += byte >= 0x80 && byte < 0xA0 ? kFrom128[byte - 0x80] : char16_t{byte};
+  return text;
+}
+
+pugi::xml_parse_result load(pugi::xml_document& document, std::string_view bytes) {
+  if (bytes.starts_with("PK\3\4"))
+    throw InputError("this is a ZIP archive. Unpack it, and name the XML file that is in it");
+  const bool is_wide = bytes.find('\0') != std::string_view::npos;
+  if (is_wide || is_utf8(bytes)) return document.load_buffer(bytes.data(), bytes.size());
+  const std::u16string text = from_windows_1252(bytes);
+  return document.load_buffer(text.data(), text.size() * sizeof(char16_t), pugi::parse_default,
+                              pugi::encoding_utf16);
+}
+
 class Excerpt {
  public:
   Excerpt(const Catalog& catalog, Used used) : catalog_(catalog), used_(std::move(used)) {}
@@ -120,10 +140,7 @@ class Excerpt {
 }  // namespace
 
 Catalog::Catalog(std::string_view bytes) : is_excerpt_(bytes.starts_with(kExcerptBegins)) {
-  const bool is_wide = bytes.find('\0') != std::string_view::npos;
-  const pugi::xml_parse_result result = document_.load_buffer(
-      bytes.data(), bytes.size(), pugi::parse_default,
-      is_wide || is_utf8(bytes) ? pugi::encoding_auto : pugi::encoding_latin1);
+  const pugi::xml_parse_result result = load(document_, bytes);
   if (!result) {
     const std::string_view before = bytes.substr(0, result.offset);
     throw InputError(fmt::format("this is not well-formed XML, at about line {}: {}",

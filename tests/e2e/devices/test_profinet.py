@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import pathlib
+import re
 import shutil
 import subprocess
 
@@ -28,6 +29,15 @@ END_PROGRAM
 CONTROLLER = ('[[controller]]\nname = "line"\nprogram = "line.st"\nperiod = "50ms"\n'
               'watchdog = "1800ms"\nmodel = "loopback"\n')
 LONGEST_STEP = 61_440
+# Sets the first station's address to 0.0.0.0 by DCP, until that answers.
+ERASER = """
+import select, socket
+port = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+port.bind(("io", 0x8892))
+request = bytes.fromhex("8892 fefd 0400 00000001 0000 0012 0102 000e") + bytes(14)
+while not select.select([port], [], [], 0.05)[0]:
+    port.send(bytes.fromhex("0600c612013c") + port.getsockname()[4] + request + bytes(16))
+"""
 
 
 def station_table(place, station=None, device_id=2, module_id=5, record_bytes=2):
@@ -93,6 +103,19 @@ class Stations(StockLine):
 
     def wait_for_alarm(self, text):
         self.wait_for(lambda: text in self.alarms(), text)
+
+    def dissected(self):
+        """What the controller has said, in which tshark must find no fault."""
+        def dissect(which):
+            return subprocess.run(
+                ["tshark", "-r", self.folder / "capture", "-Y", which, "-Tfields",
+                 "-e_ws.col.Info"], capture_output=True, text=True, check=True).stdout
+
+        if not shutil.which("tshark"):
+            self.skipTest("tshark is not installed")
+        faulty = "_ws.malformed || ((pn_rt || dcerpc) && _ws.expert.severity >= warning)"
+        self.assertEqual(dissect(faulty), "")
+        return dissect("eth.src[0:2] == 76:70 || ip.dst == 198.18.1.60")
 
     def silent(self):
         return self.status_of("line").get("silent_couplers", [])
@@ -178,17 +201,8 @@ class OneStation(Stations):
         self.check_with_tshark()
 
     def check_with_tshark(self):
-        def dissect(which, field):
-            return subprocess.run(
-                ["tshark", "-r", self.folder / "capture", "-Y", which, "-Tfields", f"-e{field}"],
-                capture_output=True, text=True, check=True).stdout
-
-        if not shutil.which("tshark"):
-            self.skipTest("tshark is not installed")
-        faulty = "_ws.malformed || ((pn_rt || dcerpc) && _ws.expert.severity >= warning)"
-        self.assertEqual(dissect(faulty, "_ws.col.Info"), "")
-        said = dissect("eth.src[0:2] == 76:70 || ip.dst == 198.18.1.60", "_ws.col.Info")
-        for kind in ("Ident Req", "Set Req", "Connect request", "Index:(0x1), 3000 bytes",
+        said = self.dissected()
+        for kind in ("Ident Req", "Connect request", "Index:(0x1), 3000 bytes",
                      "Command: ParameterEnd", "Application Ready.rsp", "Read Implicit request",
                      "(Valid,Primary,Ok,Run)", "(Valid,Primary,Ok,Stop)", "ACK-RTA", "Alarm Ack",
                      "ERR-RTA"):
@@ -218,6 +232,38 @@ class OneStation(Stations):
         self.run_vplc("deploy", self.plant)
         self.wait_for(lambda: of_second()[-2:] == [0, 0], "its safe values")
         self.assertEqual(self.silent(), [])
+        self.rewrite_plant(text + station_table(1))
+        self.run_vplc("deploy", self.plant)
+        self.rewrite_plant(text + station_table(2, station="station-1"))
+        refused = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("remove it in one deploy", " ".join(refused.stdout.split()))
+
+
+class BlankStation(Stations):
+    """It has lost its address, for which the cabinet's own MAC address still answers."""
+
+    def start_devices(self):
+        super().start_devices()
+        subprocess.run([*self.switch.enter, "python3", "-c", ERASER], check=True, timeout=60)
+
+    def wait_until_whole(self):
+        self.wait_for_hosts()
+
+    def test_it_gets_an_address_only_once_that_is_free_whatever_arp_has_known(self):
+        def has_address():
+            return bool(re.search(r"station-0 .* 198\.18\.1\.60", self.run_vplc(
+                "discover", "io", "--wait", "200ms").stdout))
+
+        self.wait_for_alarm("its address 198.18.1.60 is in use by another machine")
+        self.assertFalse(has_address())
+        for machine in self.machines.values():
+            machine.ip("ntable change name arp_cache dev io base_reachable 3600000",
+                       "neigh replace 198.18.1.60 dev io lladdr 02:00:00:00:00:01 nud reachable")
+        self.cabinet.ip("address delete 198.18.1.60/24 dev io")
+        self.wait_for(has_address, "its address")
+        self.cabinet.ip("address add 198.18.1.60/24 dev io")
+        self.wait_for(self.logs["valves"], "outputs")
+        self.assertIn("Set Req", self.dissected())
 
 
 class WrongStations(Stations):

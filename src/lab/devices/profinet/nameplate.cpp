@@ -56,8 +56,12 @@ void append_result(Bytes& blocks, std::uint16_t option, std::uint8_t error) {
 
 }  // namespace
 
-Nameplate::Nameplate(const std::string& name, std::uint16_t vendor, std::uint16_t device)
-    : vendor_(vendor), device_(device), stored_{{name.begin(), name.end()}}, present_(stored_) {}
+Nameplate::Nameplate(const std::string& name, std::uint16_t vendor, std::uint16_t device,
+                     std::uint32_t ip)
+    : vendor_(vendor),
+      device_(device),
+      stored_{{name.begin(), name.end()}, {ip, ip != 0 ? UINT32_MAX : 0, 0}},
+      present_(stored_) {}
 
 void Nameplate::answer(const FrameHead& head, ByteView request, bool is_busy, const Plug& plug) {
   const auto asked = take<Head>(request);

@@ -13,8 +13,8 @@ class Nameplate {
   static constexpr std::uint16_t kGetOrSet = 0xFEFD;
   static constexpr std::uint16_t kIdentify = 0xFEFE;
 
-  /// It has no address yet.
-  Nameplate(const std::string& name, std::uint16_t vendor, std::uint16_t device);
+  /// With an `ip` of 0, it has no address yet.
+  Nameplate(const std::string& name, std::uint16_t vendor, std::uint16_t device, std::uint32_t ip);
 
   /// `request` follows the frame's id. A station that `is_busy` keeps its name and address.
   void answer(const FrameHead& head, ByteView request, bool is_busy, const Plug& plug);

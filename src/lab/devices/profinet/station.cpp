@@ -98,6 +98,8 @@ const ProfinetStation& station_of(const DeviceMap& map) {
   return *map.profinet;
 }
 
+constexpr int kLoopbackPort = 1;
+
 }  // namespace
 
 Station::Station(Machine& machine, const DeviceMap& map, const Plug& plug)
@@ -106,7 +108,9 @@ Station::Station(Machine& machine, const DeviceMap& map, const Plug& plug)
       described_(station_of(map)),
       own_(described_.submodules),
       plug_(plug),
-      nameplate_(described_.name, described_.vendor_id, described_.device_id),
+      // A port answers ARP for it from the first, so a controller would not give it that address.
+      nameplate_(described_.name, described_.vendor_id, described_.device_id,
+                 plug.port == kLoopbackPort ? 0 : ip()),
       rpc_(ip(), object_of(described_.vendor_id, described_.device_id, described_.instance),
            *plug.outbox),
       interval_(described_.cycle) {
