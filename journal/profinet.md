@@ -70,6 +70,15 @@ With the driver changed to ask for it, p-net also reached cyclic data by the sta
 
 `tests/e2e/devices/test_profinet.py` fails if the counter does not jump, if frames have no deadline, if a bad status or a difference of modules is ignored, or if a deaf primary stays. `fuzz/profinet_frame.cpp` ran 1.6 million inputs with no finding.
 
+## What a model tester found
+
+| Finding | What was done |
+|---|---|
+| A replaced station stayed down for 25 to 46 s, since the kernel's ARP entry had the old MAC address | The entry is dropped once a station has been given its address, or has another MAC address than before |
+| A mistyped `address` was given out though a host had it | The kernel asks by ARP first, and an answer from another MAC address within 200 ms is an obstacle. A raw socket for ARP was not needed. A simulated station's port answers ARP with its own MAC address, so there it now begins with its address |
+| One deploy gave a station that was in service a new address, and p-net never connected again | A deploy knows a station by its name too |
+| A primary that can receive but not send trips its stations | [Open](bugs/mute-primary-trips-its-stations.md) |
+
 ## 300 stations on a host
 
 [The drills on a quiet machine](../docs/internals/measurements.md#profinet) held. Two more ran on four CPUs of the busy one, with all 20 primaries on one host, and six kills of it in a minute.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 73
+## Open: 74
 
 ### Access
 
@@ -36,6 +36,7 @@
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
+- [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
 - [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
 
