@@ -8,7 +8,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | Two standbys, either of which clears a scan | [Three copies](three-copies.md), [the attempts to break it](three-copies-proof.md), [two rooms](two-rooms.md) |
 | | The protocol has no thread, socket or clock, so that it can be simulated | [The simulator](simulator.md) |
 | Timing | A scan runs ahead of its outputs, and a standby sends them | [Lead](lead.md), [who releases](who-releases.md), [a second sender](second-sender.md) |
-| | One detector tests its own paths before it blames a partner | [Detector](detector.md), [suspicion](suspicion.md), [late claims](late-claims.md) |
+| | One detector tests its own paths before it blames a partner | [Detector](detector.md), [suspicion](suspicion.md), [late claims](late-claims.md), [lanes' stalls](lane-stalls.md) |
 | | A late plant does no more work than a punctual one | [Recovery](recovery.md), [storms](storms.md), [amplified storms](amplified-storms.md), [a head start](head-start.md) |
 | | The tail is in stalls, and not in deaths | [Where the time goes](where-the-time-goes.md) |
 | Cost | A program marks the lines that it writes, and only those are compared and sent | [One image](compiler-memory.md), [the roofline](scan-roofline.md), [the kernel's share](transport.md), [huge pages](huge-pages.md), [the figures](figures-0.8.0.md) |

@@ -20,9 +20,9 @@ This is `vplc drill --duration 120s --kills 20`, at 1fcb4908. Every kill counted
 | The largest host, in MB | 178, 193, 176 | **211, 198, 209** |
 
 The ranges of the gaps overlap, so three runs show no sure gain. [Three runs of 42 s](late-claims.md#the-result) had all held, which was too short a test.
-**The overhead is now 1.01 to 1.10 times that of 0.7.0,** where the runs below had 0.92 to 0.96. Which change costs that is not traced.
+**The overhead is now 1.01 to 1.10 times that of 0.7.0,** where the runs below had 0.92 to 0.96. [A later entry](lane-stalls.md) traces that, and the stalls below.
 
-All 534 misses had a floor under 1.5 periods. In the longest gaps at 2 ms, one or two lanes stalled for 1.5 to 4 ms. In that at 10 ms, two stalled for 13 ms near a kill. Why lanes stall on a machine with no other work is not known.
+All 534 misses had a floor under 1.5 periods. In the longest gaps at 2 ms, one or two lanes stalled for 1.5 to 4 ms. In that at 10 ms, two stalled for 13 ms near a kill.
 
 ## Twenty kills, before that work
 

@@ -18,6 +18,8 @@
 #include "lab/drill/vigil.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "os/clock.hpp"
+#include "os/housekeeping.hpp"
+#include "os/memory.hpp"
 #include "plant/description/simulated_devices.hpp"
 
 namespace vplc::drill {
@@ -82,6 +84,17 @@ bool are_simulated_devices_heard(const plant::Plant& plant, const client::PlantS
   return true;
 }
 
+/// About how much its hosts, their files and the events that wait for the checker come to.
+std::uint64_t memory_of_drill(const plant::Plant& plant, Duration duration) {
+  constexpr std::uint64_t kPerHost = 200U << 20;
+  constexpr std::uint64_t kPerController = 6U << 20;
+  constexpr std::uint64_t kPerScan = 800;
+  std::uint64_t bytes = kPerHost * plant.hosts.size();
+  for (const plant::Controller& controller : plant.controllers)
+    bytes += kPerController + kPerScan * static_cast<std::uint64_t>(duration / controller.period);
+  return bytes;
+}
+
 class Drill {
  public:
   Drill(const plant::Plant& plant, const Options& options, const os::Descriptor& stop)
@@ -95,7 +108,7 @@ class Drill {
         changed_(options.deploys > 0 ? std::optional(ChangedPrograms(plant)) : std::nullopt),
         sandbox_(std::filesystem::temp_directory_path()),
         rings_(place_for_rings(plant)),
-        launch_{.cpus = plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), true),
+        launch_{.cpus = prepare_cpus(),
                 .log_folder = sandbox_.path(),
                 .ring_folder = rings_.path(),
                 .sandbox = sandbox_.path(),
@@ -118,6 +131,8 @@ class Drill {
   Outcome run();
 
  private:
+  /// Plans them, and has the machine's memory ready if lanes are to spin.
+  CpuPlan prepare_cpus();
   void await_protection();
   /// Null if there are to be no deploys.
   std::unique_ptr<Deployer> make_deployer(Injector& injector);
@@ -153,6 +168,17 @@ class Drill {
   std::optional<UpgradeCommit> commit_;
   std::optional<verify::Chronicle> chronicle_;
 };
+
+CpuPlan Drill::prepare_cpus() {
+  CpuPlan plan = plan_cpus(plant_, os::most_interrupted_first(all_cpus_), true);
+  if (!plan.poll_fields) return plan;
+  const Instant began = os::now();
+  os::warm_memory(std::min(memory_of_drill(plant_, options_.duration), os::available_memory() / 3),
+                  all_cpus_);
+  // That is no part of the plant's start.
+  launched_ += os::now() - began;
+  return plan;
+}
 
 void Drill::await_protection() {
   verify::Fault start_up{kStartUpId, "start-up", plant_.name, launched_};
