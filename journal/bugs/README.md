@@ -124,7 +124,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 757
+## Closed: 758
 
 ### Access
 
@@ -515,6 +515,7 @@
 - [A field without etcd goes on writing to a device that has moved](outdated-field-fights-for-device.md)
 - [Outputs ignore the port that an adapter names](outputs-ignore-the-adapters-port.md)
 - [Scans that overrun leave the last outputs on](overruns-leave-devices-on.md)
+- [A socket that asks for any UDP port can get PROFINET's](own-socket-takes-profinets-port.md)
 - [A deploy that passed a device between controllers exited with 1](passed-device-times-deploy-out.md)
 - [A `stay_safe` machine started when its field came back](permit-outlives-a-start.md)
 - [A program runs on zeros in place of a new device's inputs](program-runs-without-a-new-device.md)

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "net/profinet_port.hpp"
+
 namespace vplc::net {
 namespace {
 
@@ -156,6 +158,8 @@ UdpSocket::UdpSocket(Address address, const SocketOptions& options)
     set_option(socket, IPPROTO_IP, IP_MULTICAST_ALL, 0);
   }
   const std::string what = "cannot listen on UDP " + format_address(address);
+  const os::Descriptor reserved =
+      address.port == 0 ? reserve_profinet_port(address.ip) : os::Descriptor();
   os::checked(bind_to(socket, address), what);
   sockaddr_in bound{};
   socklen_t size = sizeof bound;
@@ -197,6 +201,11 @@ bool UdpSocket::renew_sender() {
   if (!fresh) return false;
   prepare_to_send(fresh.get());
   if (bind_to(fresh.get(), {address_.ip, 0}) != 0) return false;
+  sockaddr_in bound{};
+  socklen_t size = sizeof bound;
+  getsockname(fresh.get(), reinterpret_cast<sockaddr*>(&bound), &size);
+  // While `fresh` lives, the next gets another port. A reservation would cost each call a socket.
+  if (to_address(bound).port == kProfinetPort) return renew_sender();
   sender_ = std::move(fresh);
   return true;
 }

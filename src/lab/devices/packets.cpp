@@ -1,5 +1,7 @@
 #include "lab/devices/packets.hpp"
 
+#include "net/profinet_port.hpp"
+
 namespace vplc::devices {
 namespace {
 
@@ -18,6 +20,7 @@ Packets::Packets(bool loopback_only)
   set_option(socket_, IPPROTO_IP, IP_TRANSPARENT);
   set_option(socket_, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
   enlarge_buffers(socket_);
+  const os::Descriptor reserved = net::reserve_profinet_port(INADDR_ANY);
   sockaddr_in name = to_socket_name({});
   socklen_t size = sizeof name;
   os::checked(bind(socket_.get(), reinterpret_cast<sockaddr*>(&name), size), "bind");
