@@ -125,9 +125,9 @@ void Errands::go_on(Queue& queue, const Errand& last, Made made) {
     queue.waiting.erase(queue.waiting.begin(), end);
     return;
   }
-  if (!last.follows && made == Made::remainder) {
+  if (!last.follows && made == Made::part) {
     for (auto each = queue.waiting.begin(); each != end; ++each)
-      drop_presses(each->errand, "its command's first press was refused");
+      drop_presses(each->errand, "its command's first write was not confirmed");
   }
   // A command that has begun does not age, but its presses must not make a later one too old.
   const auto held_up = std::ranges::find_if(
@@ -143,10 +143,9 @@ Errands::Made Errands::perform(const Errand& errand, Instant begin_by, std::uint
     return result == done || result == unknown;
   };
   const client::Result result = make(errand.write, begin_by, before).result;
-  if (may_be_made(result)) return Made::all;
+  if (may_be_made(result)) return result == done ? Made::all : Made::part;
   if (!errand.presses || (result != refused && result != bad_input)) return Made::nothing;
-  return may_be_made(make(errand.remainder, begin_by, before).result) ? Made::remainder
-                                                                      : Made::nothing;
+  return may_be_made(make(errand.remainder, begin_by, before).result) ? Made::part : Made::nothing;
 }
 
 client::Reply Errands::make(const stream::ExposedWrite& write, Instant begin_by,

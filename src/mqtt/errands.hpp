@@ -48,8 +48,8 @@ class Errands {
     std::jthread worker;
   };
 
-  /// How much of an errand has been written, or may have been.
-  enum class Made : std::uint8_t { nothing, remainder, all };
+  /// How much of an errand has been written. An unknown outcome counts as a part.
+  enum class Made : std::uint8_t { nothing, part, all };
 
   void work(Queue& queue);
   /// Settles what becomes of the rest of the command that `last` belongs to.

@@ -139,6 +139,15 @@ void Presses::interrupt() {
   if (std::ranges::none_of(buttons_, &Button::is_live)) age_ = std::max(age_, hold_);
 }
 
+void Presses::leave_rest_in(ByteSpan image) const {
+  if (hold_ == 0) return;
+  Presses rest;
+  // With no button to go by it cannot be prolonged, so it covers a wait for a run and then the run.
+  rest.hold_ = rest.age_ = std::min<std::uint16_t>(2 * hold_, INT16_MAX);
+  rest.count_ = scan_count_in(image);
+  rest.put(image);
+}
+
 bool interrupt_presses(ByteSpan image) {
   if (!Presses::any_in(image)) return false;
   Presses presses(image);

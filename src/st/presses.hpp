@@ -64,16 +64,21 @@ class Presses {
 
   /// Goes around the program's code. `counts_scans`: it has slow tasks.
   void begin_scan(ByteSpan image, bool counts_scans);
-  /// Call it before `end_scan`. It holds them for one more scan, if this would be their last and
-  /// `is_unseen` for some button and the scans that it has been held.
+  /// Call it before `end_scan`. It adds a scan to their hold or their rest, if this would be its
+  /// last and `is_unseen` for some button and the scans that it has lasted.
   void prolong_if(const auto& is_unseen) {
-    if (age_ + 1 != hold_ || hold_ == INT16_MAX) return;
+    const bool rests = age_ + 1 == 2 * hold_;
+    if ((age_ + 1 != hold_ && !rests) || hold_ == INT16_MAX) return;
     const auto waits = [&](Button button) { return button.is_live() && is_unseen(button, hold_); };
-    if (std::ranges::any_of(buttons_, waits)) ++hold_;
+    if (std::ranges::none_of(buttons_, waits)) return;
+    ++hold_;
+    if (rests) ++age_;
   }
   void end_scan(ByteSpan image, std::uint8_t* marks);
   /// For a scan that does not run the program, so that no jog comes late.
   void interrupt();
+  /// Gives a changed program's image a whole rest, if any press had not had its own.
+  void leave_rest_in(ByteSpan image) const;
 
  private:
   static constexpr std::uint32_t kHoldAt = kPlaces[0].offset;

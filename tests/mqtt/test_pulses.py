@@ -113,3 +113,20 @@ class StopInAWaitTest(PulseCase):
         self.field.send_signal(signal.SIGCONT)
         self.settle(4)
         self.assertEqual(self.read("line", "Presses"), 1, "the program missed it")
+
+
+class CutShortTest(PulseCase):
+    program = PROGRAM.replace("Step : BOOL;", "Step, Halt : BOOL;").replace("Jog OR Step", "Step")
+    jog = '[[expose]]\ntag = "line.Halt"\nwritable = true\nmomentary = true\nstop_value = true\n'
+
+    def test_a_start_does_not_follow_a_reset_that_a_stop_has_cut_short(self):
+        def is_cut_short():
+            self.starts = self.read("line", "Presses")
+            self.send(mark(7), *PULSE, flag("Step", True))
+            self.wait_for_press()
+            self.run_vplc("write", self.plant, "line", "Halt", "TRUE")
+            self.settle(3)
+            return "the outcome is unknown" in self.logs()
+
+        self.wait_for(is_cut_short, "a stop within the first press")
+        self.assertEqual(self.read("line", "Presses"), self.starts)

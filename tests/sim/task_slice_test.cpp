@@ -17,7 +17,7 @@ constexpr std::string_view kSource = R"(
 VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; Go : BOOL; END_VAR
 PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
-VAR InRun : BOOL; END_VAR
+VAR InRun : BOOL; Runs : DINT; END_VAR
 VAR_TEMP i, Sum, By_ : DINT; END_VAR
     IF InRun THEN Wrong := Wrong + 1; END_IF;
     InRun := TRUE;
@@ -26,6 +26,7 @@ VAR_TEMP i, Sum, By_ : DINT; END_VAR
     FOR i := 1 TO 4000 DO Sum := Sum + i; END_FOR;
     IF Sum / By_ <> 8002000 OR NOT InRun THEN Wrong := Wrong + 1; END_IF;
     InRun := FALSE;
+    Runs := Runs + 1;
     Ended := Ended + 1;
 END_PROGRAM
 CONFIGURATION C
@@ -39,11 +40,13 @@ constexpr std::string_view kTimedSource = R"(
 VAR_GLOBAL SimulatedWork : LTIME; Begun, Ended, Wrong : DINT; END_VAR
 PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
+VAR Runs : DINT; END_VAR
 VAR_TEMP i, Sum : DINT; END_VAR
     IF Begun <> Ended THEN Wrong := Wrong + 1; END_IF;
     Begun := Begun + 1;
     FOR i := 1 TO 400 DO Sum := Sum + i; SimulatedWork := SimulatedWork + LTIME#50us; END_FOR;
     IF Sum <> 80200 THEN Wrong := Wrong + 1; END_IF;
+    Runs := Runs + 1;
     Ended := Ended + 1;
 END_PROGRAM
 CONFIGURATION C
@@ -93,11 +96,28 @@ std::array<std::int32_t, 3> counts(Scenario& plant, const Edition& edition) {
   return {found[0] - found[1], found[1], found[2]};
 }
 
-void expect_only_whole_runs(Scenario& plant, const Edition& edition) {
+std::int32_t runs_of(Scenario& plant, const Edition& edition, const std::string& instance) {
+  std::int32_t runs = 0;
+  const auto prepare = [&](Request& request) {
+    request.bytes.resize(sizeof runs);
+    request.region = edition.program->find_tag(instance + ".Runs").region;
+  };
+  const auto answered = [&](Outcome /*outcome*/, const Request& request) {
+    std::memcpy(&runs, request.bytes.data(), sizeof runs);
+  };
+  EXPECT_EQ(plant.world.call(plant.world.primary(0).value(), {0, prepare, 1s, answered}),
+            Outcome::done);
+  return runs;
+}
+
+void expect_only_whole_runs(Scenario& plant, const Edition& edition,
+                            const std::vector<std::string>& instances = {"B", "D"}) {
+  for (const std::string& instance : instances) {
+    const std::int32_t ended = runs_of(plant, edition, instance);
+    plant.run_periods(110);
+    EXPECT_GE(runs_of(plant, edition, instance), ended + 2) << instance;
+  }
   // A run that was given up shows when its task begins the next.
-  const std::int32_t ended = counts(plant, edition)[1];
-  plant.run_periods(110);
-  EXPECT_GE(counts(plant, edition)[1], ended + 2);
   EXPECT_EQ(counts(plant, edition)[2], 0);
 }
 
@@ -128,7 +148,7 @@ double longest_gap_in_a_run(const auto& strike) {
     plant.longest_gap();
     strike(plant.host(0));
     EXPECT_TRUE(plant.becomes_healthy());
-    expect_only_whole_runs(plant, timed);
+    expect_only_whole_runs(plant, timed, {"B"});
     longest = std::max(longest, plant.longest_gap());
   }
   return longest;
@@ -176,21 +196,32 @@ TEST(TaskSlices, AChangeWaitsForTheEndOfEveryRun) {
   }
 }
 
-TEST(TaskSlices, AChangeWaitsUntilTheTasksHaveSeenAPressEnd) {
+TEST(TaskSlices, TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop) {
   constexpr std::uint16_t kScans = 200;
-  Scenario plant(kShape, sliced_plant(1));
-  offer_the_change(plant);
-  const auto press = [](Request& request) {
-    request.kind = Request::Kind::write;
-    request.id = 1;
-    const st::Program& program = *editions()[0].program;
-    request.presses = {{.bit = 8 * program.find_tag("Go").region.offset, .value = 1}};
-    request.press_scans = kScans;
-  };
-  ASSERT_EQ(plant.world.call(0, {0, press, 3s}), Outcome::done);
-  const Duration released = plant.world.now();
-  ASSERT_EQ(make_the_change(plant, 3s), Outcome::done);
-  EXPECT_GE(plant.world.now() - released, (kScans - 10) * plant.shape.period);
+  for (const bool stops : {false, true}) {
+    Scenario plant(kShape, sliced_plant(1));
+    plant.world.excuse_deadlines();
+    offer_the_change(plant);
+    const auto give = [&](const Edition& edition, replica::RunCommand command) {
+      const auto prepare = [&](Request& request) {
+        request.kind = Request::Kind::write;
+        request.id = plant.world.random().next() | 1;
+        request.edition = edition.id;
+        request.command = command;
+        if (command != replica::RunCommand::none) return;
+        request.presses = {{.bit = 8 * edition.program->find_tag("Go").region.offset, .value = 1}};
+        request.press_scans = kScans;
+      };
+      ASSERT_EQ(plant.world.call(0, {0, prepare, 3s}), Outcome::done);
+    };
+    give(editions()[0], replica::RunCommand::none);
+    const Duration released = plant.world.now();
+    if (stops) give(editions()[0], replica::RunCommand::stop);
+    ASSERT_EQ(make_the_change(plant, 3s), Outcome::done);
+    if (stops) give(editions()[1], replica::RunCommand::start);
+    give(editions()[1], replica::RunCommand::none);
+    EXPECT_GE(plant.world.now() - released, (2 * kScans - 20) * plant.shape.period) << stops;
+  }
 }
 
 TEST(TaskSlices, ARunGoesOnAfterAStopAndBeginsAnewAfterAFault) {

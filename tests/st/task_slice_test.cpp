@@ -331,6 +331,26 @@ TEST(TaskSlices, APressLastsUntilAWholeRunHasHadIt) {
   }
 }
 
+TEST(TaskSlices, SoDoesTheRestAfterItThoughThatRunIsLonger) {
+  const std::string units =
+      "VAR_GLOBAL Jog : BOOL; END_VAR " +
+      around_work("Jogs : CTU;", "IF NOT Jog THEN FOR i := 1 TO 3000 DO Sum := i; END_FOR; END_IF;",
+                  "Jogs(CU := Jog);");
+  Machine machine(two_tasks(units, "CONTINUOUS := TRUE, SLICE := 1000"));
+  Button button = button_for(machine.program(), machine.program().find_tag("Jog"));
+  button.value = 1;
+  Bytes& image = machine.image();
+  Bytes marks(image.size() / kLineBytes);
+  for (int count = 1; count <= 4; ++count) {
+    Presses presses(image);
+    ASSERT_TRUE(presses.add({&button, 1}, 1, false));
+    presses.put(image);
+    while (Presses::any_in(image))
+      ASSERT_FALSE(machine.program().scan(image.data(), {}, marks.data()));
+    EXPECT_EQ(machine.get("Slow.Jogs.CV"), fmt::to_string(count));
+  }
+}
+
 TEST(TaskSlices, TheContinuousTaskOfLogixPausesExceptBetweenUidAndUie) {
   const auto machine_for = [](const std::string& before, const std::string& after) {
     return Machine(

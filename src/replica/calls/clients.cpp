@@ -226,23 +226,31 @@ void Clients::pass_on_resets(Copy& copy, Instant now) {
   }
 }
 
+// Presses and changes take turns, since a change holds up the tasks that are to see a press.
 void Clients::wait_for_presses(Image& image) {
   const Ledger& ledger = image.ledger();
   st::Presses presses(image.program());
+  const bool is_pressed = !ledger.halted() && st::Presses::any_in(image.program());
+  const bool winds_down = st::has_run_flag(image.program(), st::kMidRun) && has_held_change();
   for (Entry& entry : entries()) {
     const Request& request = *entry.request;
     if (entry.stage != Stage::waiting) continue;
     if (request.change || request.force_command == ForceCommand::set) {
-      // A new program knows nothing of the rest after a press, so a slow task would take the next
-      // press for the same one.
-      const bool would_end_a_rest = request.change && st::Presses::any_in(image.program());
-      if ((presses.is_held() || would_end_a_rest) && !ledger.halted()) entry.stage = Stage::held;
+      if ((presses.is_held() && !ledger.halted()) || (request.change && is_pressed))
+        entry.stage = Stage::held;
     } else if (!request.presses.empty() && !is_repeat(request, ledger) &&
                !refusal_of(request, image) &&
-               !presses.add(request.presses, request.press_scans, ledger.halted())) {
+               ((winds_down && !presses_only_stops(request)) ||
+                !presses.add(request.presses, request.press_scans, ledger.halted()))) {
       entry.stage = Stage::queued;
     }
   }
+}
+
+bool Clients::has_held_change() const {
+  return std::ranges::any_of(entries(), [](const Entry& entry) {
+    return entry.stage == Stage::held && entry.request->change;
+  });
 }
 
 void Clients::queue_surplus() {
@@ -286,7 +294,12 @@ void Clients::change_program(Image& image, const Editions& editions) {
     if (request.change->active_step != nullptr) continue;
     const CouplerSet before = editions.find(ledger.edition)->couplers;
     image.set_unheard((image.unheard() | ~before) & editions.newest().couplers);
+    const st::Presses presses(image.program());
     image.change_program(editions.newest(), request.change->plan);
+    // Only in a halt can there be any. A slow task would take the next press for the last
+    // one. `apply_writes` records it.
+    presses.leave_rest_in(image.program());
+    if (presses.is_held()) mark_displaced_presses(image, request, false);
     order_.forget_places();
     for (std::size_t at = 0; at < ledger.force_count; ++at)
       image.set(ledger.forces[at], request.carried_forces[at]);
@@ -375,6 +388,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
       request.panel->idle = wire::change_nothing(patches, image.program());
     wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = patches;
+    has_pressed |= request.change && st::Presses::any_in(image.program());
     obey(request, image);
   }
   if (has_pressed) applied_[applied++] = begin(presses, image);
@@ -389,13 +403,10 @@ ByteView Clients::steer_runs(Image& image, std::optional<std::uint32_t> late_mar
     const wire::Patch patch{offset, mask, {&bits, 1}};
     writer(patch);
   };
-  const auto awaits_end = [](const Entry& entry) {
-    return entry.stage == Stage::held && entry.request->change;
-  };
   if (is_mid_run && image.ledger().fault()) {
     // A run that went on after its fault would only meet that again.
     put(st::kRunFlagsAt, st::kMidRun, 0);
-  } else if (is_mid_run && std::ranges::any_of(entries(), awaits_end)) {
+  } else if (is_mid_run && has_held_change() && !st::Presses::any_in(image.program())) {
     put(st::kRunFlagsAt, st::kWindDown, st::kWindDown);
   }
   if (late_mark) put(*late_mark, 1, 1);

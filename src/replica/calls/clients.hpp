@@ -90,6 +90,7 @@ class Clients {
   void finish_where(auto&& outcome_of);
   /// Whether a panel's write is refused for another connection's.
   bool gives_way(Request& request, Image& image, Instant now);
+  [[nodiscard]] bool has_held_change() const;
   /// Puts them into the image, and gives the patches that do the same.
   ByteView begin(const st::Presses& presses, Image& image);
   /// Has the tasks that run in slices hurry, wind down for a change, or give up after a fault. It
