@@ -48,6 +48,28 @@ TEST_F(LastChange, IsNoMoveThatFailedThoughItsNewcomersStay) {
   EXPECT_EQ(undone(), 2);
 }
 
+TEST_F(LastChange, IsNoMoveThatWasKilledAndThenTakenBack) {
+  step_to({"d", "e", "f"});
+  step_to({"a", "b", "c"});
+  EXPECT_EQ(undone(), 2);
+  record(arrived_at(line(), {"a", "b", "c"}));
+  EXPECT_EQ(undone(), 2);
+}
+
+TEST_F(LastChange, IsTheEditWhoseMoveARepeatHasFinished) {
+  description = "moved";
+  step_to({"d", "e", "f"});
+  record(arrived_at(line(), {"d", "e", "f"}));
+  EXPECT_EQ(undone(), 3);
+}
+
+TEST_F(LastChange, IsTheRollbackOfABrokenMove) {
+  step_to({"b", "c"});
+  step_to({"a", "b", "c"});
+  revisions.back().rollback_goal = 4;
+  EXPECT_EQ(undone(), 4);
+}
+
 TEST_F(LastChange, MayBeAMoveAlone) {
   const auto move_to = [&](const Names& hosts) {
     step_to(hosts);

@@ -11,6 +11,7 @@
 #include "client/status.hpp"
 #include "deploy/heal/messages.hpp"
 #include "deploy/heal/policy.hpp"
+#include "deploy/heal/seat_news.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -86,12 +87,10 @@ void require_no_news(const plant::Plant& plant, const std::map<std::string, Amen
   plant::Plant now = plant;
   for (const auto& [name, amendment] : amend(all, now)) {
     if (known.contains(name) && !amendment.follows(known.at(name))) continue;
-    if (have_same_seats(layout_of(plant, plant.controllers[plant.controller_index(name)]),
-                        wanted.at(name)))
-      continue;
-    throw std::runtime_error(fmt::format(
-        "healing has just given {} other seats, so the revision was not recorded. Run this again",
-        name));
+    const Placement planned = layout_of(plant, plant.controllers[plant.controller_index(name)]);
+    if (have_same_seats(planned, wanted.at(name))) continue;
+    throw std::runtime_error(fmt::format("{}, so the revision was not recorded. Run this again",
+                                         seat_news(name, planned, amendment.layout)));
   }
 }
 

@@ -7,6 +7,9 @@
 
 namespace vplc::deploy {
 
+/// Whether they have the same description and programs.
+bool has_same_files(const Revision& one, const Revision& other);
+
 /// The last revision up to `newest` that completed a change of the plant, or else the first.
 /// `get` gives an earlier one by its number.
 Revision last_change(Revision newest, const std::function<Revision(std::uint64_t)>& get);

@@ -75,8 +75,15 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
       last_change(newest, [&](std::uint64_t number) { return archive.get(number); });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {
-    fmt::print(stderr, "vplc: this undoes revision {}, by {} at {}\n", last.number, last.user,
-               last.time);
+    if (has_same_files(last, archive.get(last.number - 1))) {
+      fmt::print(stderr,
+                 "vplc: revision {} only moved seats, which a rollback does not move back. To go "
+                 "back further, deploy the older files\n",
+                 last.number);
+    } else {
+      fmt::print(stderr, "vplc: this undoes revision {}, by {} at {}\n", last.number, last.user,
+                 last.time);
+    }
     return last.number - 1;
   }
   throw std::runtime_error("there is no earlier revision in " + archive.place());

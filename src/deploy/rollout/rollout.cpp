@@ -16,6 +16,7 @@
 #include "deploy/plan/silent_hosts.hpp"
 #include "deploy/revision/ancestry.hpp"
 #include "deploy/rollout/rollout_queue.hpp"
+#include "deploy/rollout/unfinished.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -551,11 +552,7 @@ std::size_t Rollout::finish(std::uint64_t revision) {
   if (failures.empty()) failures = change(to_change, revision);
   for (const std::uint32_t index : earlier) to_change.erase(index);
   if (failures.empty()) return to_change.size();
-  throw std::runtime_error(fmt::format(
-      "revision {} is recorded, but not in effect everywhere. Hosts finish it by themselves where "
-      "they can, and so does the same command. If that had no --rollback, you can add it to go "
-      "back.{}",
-      revision, failures));
+  throw Unfinished(revision, failures);
 }
 
 bool Rollout::is_at(std::uint64_t revision) const {

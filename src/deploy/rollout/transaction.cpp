@@ -22,6 +22,7 @@
 #include "deploy/rollout/shipping.hpp"
 #include "deploy/rollout/stopped_seats.hpp"
 #include "deploy/rollout/summary.hpp"
+#include "deploy/rollout/unfinished.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::deploy {
@@ -164,8 +165,15 @@ class Transaction {
            });
   }
 
+  /// Only a failure of the revision that was asked for may advise a rollback.
+  std::size_t finish_own(Rollout& rollout) const try {
+    return rollout.finish(outcome_.revision);
+  } catch (const Unfinished& error) {
+    throw error.as_own();
+  }
+
   void finish_base() try {
-    outcome_.changed = rollout_.finish(outcome_.revision);
+    outcome_.changed = changes_ ? rollout_.finish(outcome_.revision) : finish_own(rollout_);
   } catch (const std::runtime_error&) {
     // Once another deploy has replaced it, the usual advice to roll back would undo that one.
     if (const std::uint64_t newest = archive_.newest(); newest > outcome_.revision)
@@ -457,7 +465,7 @@ class Transaction {
   }
 
   void finish(Rollout& next) try {
-    outcome_.changed = next.finish(outcome_.revision);
+    outcome_.changed = finish_own(next);
   } catch (const std::runtime_error& error) {
     require_not_replaced();
     // A host cannot say why a change has timed out.

@@ -1,6 +1,7 @@
 """What a deploy accepts also works, and what it says is so."""
 
 import base64
+import hashlib
 import random
 import re
 import signal
@@ -109,6 +110,20 @@ class RunningTest(test_lost_lines.VersionCase):
         self.edit(3)
         self.deploy()
         self.assertNotIn("--rollback", self.go_on(deploy))
+
+    def test_one_that_has_recorded_nothing_advises_no_rollback(self):
+        self.edit(2)
+        # Where this host would write the new source.
+        (kept,) = self.folder.glob("*/a/revisions")
+        source = (self.folder / "counter.st").read_bytes()
+        (kept / hashlib.blake2b(source, digest_size=16).hexdigest()).touch()
+        for _ in range(2):
+            self.assertRegex(self.deploy(status=1), "revision 2 is recorded.*--rollback")
+        self.edit(3)
+        said = self.deploy(status=1)
+        self.assertIn("this change was not recorded", said)
+        self.assertNotIn("--rollback", said)
+        self.assertEqual(len(self.revisions()), 2)
 
     def suspended_once_recorded(self):
         deploy = self.enterContext(subprocess.Popen(

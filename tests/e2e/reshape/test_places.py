@@ -61,3 +61,4 @@ class PlacesTest(test_reshape.ReshapeCase):
         self.assertIn("number of seats", self.deploy("--rebalance"))
         done = self.try_vplc("deploy", self.plant, "--rollback", "--dry-run")
         self.assertEqual(done.stdout, "No changes.\n")
+        self.assertIn("only moved seats", done.stderr)
