@@ -71,7 +71,7 @@ A head start of 0.2 ([the patch](short-head-start.patch)) had 16,388 misses for 
 
 ## The result
 
-These are drills of 60 s with 10 kills on 6.18, alternated and not traced, at 6ae1c5e7. None had a wrong output or a machine stop.
+These are drills of 60 s with 10 kills on 6.18, alternated and not traced, a few commits before 4f5c182a. None had a wrong output or a machine stop.
 
 | | 0.7.0 | This release |
 |---|---|---|
@@ -90,3 +90,15 @@ These are drills of 60 s with 10 kills on 6.18, alternated and not traced, at 6a
 
 Of a calm scan's 35 µs, sends are about 12, and no function of our own is over 1.5. The largest parts that could go are the look for a route, with 1.3, and publishing the seats, with 0.5.
 Connected sockets [did not gain the first](cold-lines.md#what-failed). So 0.8 needs fewer datagrams, which is a change of the wire.
+
+## With and without c07cad1c
+
+That commit lets a standby claim sooner after its own stall. These are drills of 24 s with 4 kills on 7.3, alternated. They show no harm. The runs without it met more stolen time, so they show no gain either.
+
+| | With | Without |
+|---|---|---|
+| Longest gap at 2 ms | 1.31, 1.34, 1.25 | 3.01, 29.12, 1.77 |
+| At 10 ms | 1.19, 1.17, 1.26 | 1.18, 4.47, 1.42 |
+| Trips | 0, 0, 0 | 567, 6,067, 0 |
+| Unprovoked takeovers | 7, 16, 28 | 21, 818, 208 |
+| Seconds stolen | 4.0, 2.3, 2.2 | 1.1, 8.6, 9.1 |
