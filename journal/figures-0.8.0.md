@@ -79,3 +79,9 @@ One whole roll at stretch 5 ran on a shared Intel Xeon, with 30 hosts, for 583 s
 ## The rotary filler
 
 Three drills of `examples/rotary` with 20 kills had longest gaps of 1.04, 1.18 and 4.40 periods. The last had 1,398 machine stops and 5 trips. None had a following error.
+
+## Questions for a machine of its own
+
+1. Does the reference plant roll from 0.7.0 with no wrong value and no trip at stretch 5, and what happens at 2 ms?
+2. Where does the time go in the released build?
+3. Does the checker keep up with 15 minutes and 150 kills, and how many trips are there for each hour, raw and outside machine stops?
