@@ -1,9 +1,9 @@
 # The outside check of 0.8.0
 
 A model tester that wrote none of vplc recorded what clients and devices sent and got under load and faults, and checked the record against the promises.
-The program was a build of 0.8.0 in progress, so the check must be repeated on the release.
+The program was a build of 0.8.0 in progress, so the check must be repeated on the release. This is the first of four checks. [The last](#the-fourth-check-shutdowns-presses-rooms-adapters-and-opc-ua) found wrong presses and false answers.
 
-**No confirmed write was lost or doubled, and no output or value was wrong.** Two reports misled, once each: [a shutdown's](bugs/shutdown-misses-a-hosts-answer.md) and [an event](bugs/lost-is-told-after-a-start.md).
+**In the first, no confirmed write was lost or doubled, and no output or value was wrong.** Two reports misled, once each: [a shutdown's](bugs/shutdown-misses-a-hosts-answer.md) and [an event](bugs/lost-is-told-after-a-start.md).
 
 ## The promises
 
@@ -259,3 +259,127 @@ Ten runs of 100 s went side by side, beside the linter, with a fresh seed each. 
 |---|---|
 | `single` 8212694, `multi3` 6597156, `multi4` 4124535, `periods` 12161205, `seats` 1553185, `tasks` 8945338, `roll` 16666216, `silent3` 10638813, `silent5` 15968696 | Passed |
 | `healing` 16370884 | **Failed.** [A move stalled](bugs/healing-stalls-while-a-seat-goes-back.md). One stream of another controller also stayed stale, which was not traced |
+
+## The fourth check: shutdowns, presses, rooms, adapters and OPC UA
+
+A fourth model tester that wrote none of vplc extended the third's load. [The patch](outside-check.patch) has both, and applies with `patch -p1` in the folder above `load_and_check`. It adds the three scripts named below. `series.sh` now makes 19 runs, in about three minutes on 32 CPUs.
+
+**No confirmed write of a value was lost or doubled. Three findings are wrong or missing presses, two are false answers about a running machine, and one is a missing lock.** Healing did not stall on the two seeds that had shown it.
+
+| | Finding | Seed | How it was repeated |
+|---|---|---|---|
+| 1 | Presses that waited were made together, so one for a quick task lasted as long as a slow task's. One press counted 24 times | 9064998 | `press_is_stretched_by_another`, which passes since a9c4d73e |
+| 2 | A primary that was cut off together with a standby said `stopped`, which means safe, while the other side ran the machine. 0.7.0 does so too | 6664985 | `cut_off_host_says_stopped`, which passes since 18e4811f |
+| 3 | An MQTT command's first write ended `unknown` and was never made, but its later press was made, 7 s after the command | 3321511 | Seen once. The audit log shows each attempt. deb932fe has a fix, which this check cannot confirm |
+| 4 | After a press, a stop, a deploy and a start, a slow task took the next confirmed press for the same one | 3321511 | `deploy_hides_a_press`: 4 edges for 8 presses on 055d3704, and 8 without the deploy. It passes since deb932fe |
+| 5 | `vplc shutdown` exited with 0 while the machine ran on. A host that was booting counted as not running, and then was handed the controller. The runbook warns of such a host | 5749930 | Seen once |
+| 6 | A `stay_safe` device was not locked, though it had held its outputs for 4.7 s. Its primary had died in a shutdown, and the heir had taken a stop. `vplc start` then drove it | 2019241 | Seen once |
+| 7 | A host was told as down 0.1 s after its `host_started`, and no later event said that it was up | 4908179 | Seen once |
+| 8 | A deploy that moved seats waited over 80 s for a controller that a power cut had left lost. The manual says 20 s. Hosts often missed the status then, which probably began that wait anew | 12869915 | With no load, it ended after 29 to 32 s in three trials |
+
+These promises were added to those above:
+
+| Source | Promise | How the record is checked |
+|---|---|---|
+| [Runbook](../docs/operations.md#shut-the-plant-down) | After exit 0 of a shutdown, outputs are safe, hosts end, and the next start has the last scan with no resume | The last output of every coupler and device, and the first scan afterwards. Meanwhile a host is killed, cut or frozen, a disk fails or a deploy runs. Afterwards disks lose power, go back or stay away |
+| [SCADA](../docs/scada.md#buttons) | A press by HTTP, Modbus or OPC UA is seen once and never left on, also of a Stop button | The program books each scan with a button on. Each confirmed press needs such a scan of its own, and each scan a press that was not refused. The buttons are retained |
+| [MQTT](../docs/mqtt.md#pulses) | A pulse comes with its command's values, once | The same, for commands with one or two pulses |
+| [Tasks](../docs/tasks.md) | An event task runs once for each edge, also in slices. A whole run of a slow task has each press | Their counts, against the ticks and presses that start them |
+| [Planning](../docs/planning.md#two-rooms) | Either room may fail, and a witness has no copy | Outputs and writes while a room is dead, frozen or cut off. Both rooms also fail in turn, and the witness loses its disk |
+| [Storage](../docs/storage.md#trusting-the-disks) | With `trust_disks`, a missing host holds up no start, and nothing confirmed is lost | Two power cuts in a row, each with another host missing, and with an emptied disk |
+| [EtherNet/IP](../docs/ethernet-ip.md) | Adapters get outputs in order, go safe and are locked, as Modbus devices are | The same checks, on the log of mock adapters. One has `multicast` and a `latch` |
+| [Motion](../docs/motion.md#after-a-stop) | A drive is enabled where it stands, keeps its path, and after a stop moves only on a new command | A mock CiA 402 drive on EtherNet/IP, which coasts when it is disabled. The command is retained |
+| [OPC UA](../docs/opc-ua.md) | `Good` is written once, and a refusal not at all. No value goes back, even at the partner, or misses the client's own write | Three clients change between two instances, which are frozen and killed too |
+
+Each run had 100 to 120 s of faults, at 40 to 600 ms, with half the rate of calls and bursts of 15 writes. Each seed but the first two was drawn at random and run once. Runs have their names in `series.sh`, and *overlapping* ones mostly did not wait for recovery between faults.
+The first twelve had no presses or event tasks. Up to four plants shared four CPUs with a full CI run, at a load average of 45 to 140 on 32 CPUs. The last 19 ran side by side on all 32.
+
+| Run | Build | Seed | Faults | Confirmed writes | Outcome |
+|---|---|---|---|---|---|
+| `healing` | 2f7ef81b | 6664985 | 11 | 1,991 | **Failed:** finding 2. Healing did not stall |
+| `healing` | 2f7ef81b | 16370884 | 9 | 1,543 | Passed |
+| `multi3` | 2f7ef81b | 2684125 | 13 | 1,107 | Passed |
+| `single` | 2f7ef81b | 14742948 | 29 | 1,719 | Passed |
+| `silent3` | 2f7ef81b | 8077028 | 6 | 970 | Passed |
+| `tasks` | 2f7ef81b | 8662260 | 11 | 1,820 | Passed |
+| `roll` | 2f7ef81b | 14794802 | 20 | 2,110 | Passed |
+| `periods` | 2f7ef81b | 14164298 | 16 | 2,401 | Passed |
+| `multi4` | 2f7ef81b | 9048752 | 19 | 1,954 | Passed |
+| `silent5` | 2f7ef81b | 2321850 | 5 | 846 | Passed |
+| `seats` | 2f7ef81b | 12869915 | 2 | 1,191 | **Failed:** a deploy did not end in 80 s (8). The checker then went by the old seats |
+| `healing` | 2f7ef81b | 2116132 | 5 | 952 | Passed |
+| `rooms5` | 2f7ef81b | 13692205 | 12 | 988 | Passed |
+| `shutdown` | 2f7ef81b | 3820934 | 14 | 506 | Failed by a mistake of the checker |
+| `adapters` | 2f7ef81b | 16189152 | 21 | 1,592 | Passed |
+| `trust` | 2f7ef81b | 3257035 | 10 | 933 | Failed by a mistake of the checker |
+| `adapters2` | 2f7ef81b | 446539 | 12 | 785 | Failed by a mistake of the checker |
+| `rooms3` | 2f7ef81b | 16407828 | 17 | 590 | Passed |
+| `shutdown4` | 2f7ef81b | 13871993 | 11 | 623 | Failed by a mistake of the checker |
+| `opcua` | 2f7ef81b | 727615 | 16 | 950 | Failed by a mistake of the checker |
+| `tasks` | about 715f27b2 | 9064998 | 14 | 1,483 | **Failed:** finding 1 |
+| `opcua` | about 715f27b2 | 9068772 | 16 | 1,327 | Passed |
+| `tasks2` | about 715f27b2 | 3240438 | 12 | 874 | **Failed:** finding 1. Also a host took over 3 s to exit |
+| `shutdown` | about 715f27b2 | 3356998 | 16 | 570 | Passed |
+| `adapters2` | about 715f27b2 | 16047665 | 10 | 1,393 | Passed |
+| `rooms5` | about 715f27b2 | 4281424 | 19 | 1,346 | Passed |
+| `shutdown4` | about 715f27b2 | 8245854 | 12 | 660 | Passed |
+| `rooms3` | about 715f27b2 | 3973060 | 17 | 733 | Failed by a mistake of the checker |
+| `trust` | about 715f27b2 | 5468500 | 8 | 1,005 | Passed |
+| `adapters` | about 715f27b2 | 4908179 | 28 | 2,127 | **Failed:** finding 7 |
+| `adapters`, overlapping | fd43f61d | 149725 | 25 | 2,745 | Failed: the load changed an adapter's period, which is refused |
+| `tasks`, overlapping | fd43f61d | 3321511 | 17 | 2,814 | **Failed:** findings 3 and 4 |
+| `rooms5`, overlapping | fd43f61d | 4048795 | 10 | 828 | Failed: the load expected a line to go on without both rooms. A host that had just booted beyond a cut said `starting`, and the history ended with `lost` |
+| `tasks2` | fd43f61d | 964234 | 15 | 1,433 | Passed |
+| `rooms5` | fd43f61d | 6775328 | 11 | 1,335 | **Failed:** finding 2. Also mistakes of the load and the checker |
+| `opcua` | fd43f61d | 4292679 | 17 | 2,053 | Passed |
+| `trust` | fd43f61d | 108169 | 11 | 1,615 | Passed |
+| `adapters2` | fd43f61d | 10294393 | 16 | 2,153 | Passed |
+| `shutdown` | fd43f61d | 4921999 | 18 | 1,175 | Passed |
+| `rooms3` | 18e4811f | 1912055 | 11 | 450 | Passed |
+| `rooms5` | 18e4811f | 236195 | 7 | 696 | Failed: overloaded |
+| `adapters` | 18e4811f | 1138932 | 17 | 805 | Passed |
+| `tasks` | 18e4811f | 13253622 | 7 | 1,119 | Passed |
+| `tasks2`, overlapping | 4d5c8fb8 | 2019241 | 11 | 897 | **Failed:** finding 6 |
+| `opcua`, overlapping | 4d5c8fb8 | 5749930 | 20 | 803 | **Failed:** finding 5 |
+| `tasks`, overlapping | 4d5c8fb8 | 11700085 | 6 | 1,928 | Failed: overloaded. A deploy did not end in 60 s, and its repeat took 51 s |
+| `seats` | 055d3704 | 1218646 | 12 | 2,053 | Passed |
+| `adapters` | 055d3704 | 4902837 | 31 | 1,736 | Passed |
+| `roll` | 055d3704 | 13005486 | 24 | 1,890 | Passed |
+| `periods` | 055d3704 | 9580307 | 15 | 2,076 | Passed |
+| `healing` | 055d3704 | 5064253 | 6 | 1,531 | Passed |
+| `opcua` | 055d3704 | 10471768 | 24 | 1,758 | Passed |
+| `trust` | 055d3704 | 7225092 | 8 | 1,563 | Passed |
+| `adapters2` | 055d3704 | 6646147 | 20 | 1,421 | Passed |
+| `tasks` | 055d3704 | 6433018 | 19 | 1,854 | Passed |
+| `tasks2` | 055d3704 | 2253598 | 20 | 1,518 | Passed |
+| `multi3` | 055d3704 | 5860686 | 18 | 1,547 | Passed |
+| `shutdown4` | 055d3704 | 14878901 | 15 | 1,182 | Passed |
+| `single` | 055d3704 | 4404113 | 37 | 2,204 | Passed |
+| `silent3` | 055d3704 | 4564102 | 7 | 1,028 | Passed |
+| `shutdown` | 055d3704 | 10791252 | 18 | 1,168 | Passed |
+| `rooms5` | 055d3704 | 2606428 | 14 | 1,367 | Passed |
+| `multi4` | 055d3704 | 555493 | 16 | 1,770 | Passed |
+| `silent5` | 055d3704 | 7680270 | 9 | 1,310 | Passed |
+| `rooms3` | 055d3704 | 1485405 | 21 | 1,113 | Passed |
+
+A trial of 20 s with seed 1 came first, and showed finding 1. The 65 runs had 964 faults, 90,027 confirmed writes, 8,123 with no known outcome, 1,139,019 coupler outputs and 619,676 device writes.
+They also had 11,493 confirmed presses, 4,377 pulses, 706 confirmed OPC UA writes, 89 losses of a room, 102 resumes with trusted disks, 144 enablings of the drive, and 147 shutdowns, of which 22 exited with 1.
+Two more runs on deb932fe passed: `tasks` with seed 8383574, 18 faults and 2,569 confirmed writes, and `tasks2` with seed 3291566, 16 and 1,843.
+
+**The checker can fail.** It caught all 23 errors planted for the new checks, in six records. None was planted for a stretched press or a command that does not end, since real ones showed both.
+
+These mistakes were mended, and the checker's were checked again on the same records:
+
+- The checker wanted `LOST_SCANS()` above 0 after a clean start without one host, dated a scan by a late observer, and did not know the drive's name.
+- It counted each "may or may not have been done" as a command, blamed a host for exit 1 when that could not make its devices safe, and took a coupler that is silent beyond a cut for a false note.
+- It allowed a host 3 s to exit after a shutdown, where the manual allows 20 s for a disk. The one slow host had ended its runs and was killed at 3 s, so its end was not seen. The load now waits 22 s.
+- The load failed a room while the status still said that a controller stops with that rack. It now waits for that note to go, and fails if that takes 45 s.
+
+Findings that the manual allows, or that load may explain:
+
+- While the rooms are parted, the side without the primary tells of `lost` controllers. A cut-off primary with `hold_inputs` says `protected`, and names its couplers as silent.
+- The count of latched edges at the adapter was off by two for a moment three times. In the two that were looked at it came back. Once it lost four in a trip, which `edges_lost` told.
+- MQTT devices still get needless `DDEATH`s on a busy machine, in two of the last 19 runs. Some commands were missing from the history when a disk was emptied or put back within 3 s of them.
+
+Not checked: PROFINET, two networks, three racks, healing of a witness, gears, cams and velocity mode, `originator = "host"`, presses beside 0.7.0, the OPC UA server's logins, wrong calendars, periods under 40 ms and large plants.
+No real adapter, drive or panel was used, and the mock adapters follow the same reading of the standard as the project's own.
