@@ -1,6 +1,6 @@
 vplc_test(released vplc_deploy PkgConfig::zstd)
 target_compile_definitions(released_test PRIVATE VPLC_ROOT="${PROJECT_SOURCE_DIR}")
-vplc_python_tests(released test_released/3)
+vplc_python_tests(released test_released/4)
 
 # The upgrade from the last release, which scripts/test-upgrade builds.
 set(program ${PROJECT_SOURCE_DIR}/build-released/vplc)

@@ -28,6 +28,7 @@ class Release010(ReleaseCase):
     stored = HERE / "0.1.0"
     newest_edition = 2
     has_indexes = False
+    answer_to_a_commit = "no way back"
 
     def take(self, name: str, place: str) -> None:
         shutil.copytree(self.stored / name, self.folder / place)
@@ -80,7 +81,8 @@ class Release010(ReleaseCase):
         self.take("deployed", "data")
         self.take("revisions", "revisions")
         plant = self.up()
-        self.assertIn("no way back", self.run_vplc("upgrade", self.plant, "--commit").stdout)
+        answer = self.run_vplc("upgrade", self.plant, "--commit").stdout
+        self.assertIn(self.answer_to_a_commit, answer)
         self.expect(Starts="2", Edition=str(self.newest_edition))
         self.assertEqual(self.interrupt(plant), 0)
         plant = self.up()
@@ -204,3 +206,8 @@ class Release060(Release050):
 
 class Release070(Release060):
     stored = HERE / "0.7.0"
+
+
+class Release080(Release070):
+    stored = HERE / "0.8.0"
+    answer_to_a_commit = "at level 0.8 already"
