@@ -57,11 +57,37 @@ void put_file(const fs::path& link, std::string_view content) {
   });
 }
 
+/// Empty if it cannot be had.
+std::string running_description(const fs::path& file, std::string_view text) {
+  try {
+    const plant::Plant bare =
+        read_by_any_rules(file, plant::bare_description(file, text), plant::every_controller);
+    const std::unique_ptr<Archive> archive = archive_of(bare);
+    return archive->get(archive->newest()).description;
+  } catch (const InputError&) {
+    return "";  // The mistake in the file itself is the one to report.
+  }
+}
+
+/// What runs stands in for the vendors' files that are missing, whose names go to `borrowed`.
+plant::Plant read_local(const fs::path& file, std::set<std::string>& borrowed) {
+  try {
+    return read_edited(file, plant::every_controller).plant;
+  } catch (const InputError&) {
+    if (!is_regular_file(file)) throw;
+    std::string text(plain_text(read_file(file, SIZE_MAX), file.string()));
+    if (text.find("gsdml") == std::string::npos && text.find("eds") == std::string::npos) throw;
+    borrowed = plant::borrow_eds_copies(file, text, running_description(file, text));
+    if (borrowed.empty()) throw;
+    return read_by_any_rules(file, text, plant::every_controller);
+  }
+}
+
 /// The user's files, by their paths in a snapshot.
 class Folder {
  public:
   explicit Folder(const fs::path& file)
-      : local_(read_edited(file, plant::every_controller).plant),
+      : local_(read_local(file, borrowed_)),
         entries_(paths_of_entries(local_)),
         description_(read_file(file, SIZE_MAX)) {
     description_ = std::string(plain_text(description_, file.string()));
@@ -105,9 +131,13 @@ class Folder {
 
   /// The description names it, or a folder for it, and that is not there.
   [[nodiscard]] bool misses(const std::string& path) const {
-    return std::ranges::any_of(entries_, [&](const std::string& entry) {
-      return lies_in(path, entry) && is_vacant(file_at(entry));
-    });
+    const auto is_it = [&](const std::string& name) {
+      return path == path_in(local_, local_.file.parent_path() / name);
+    };
+    return std::ranges::any_of(borrowed_, is_it) ||
+           std::ranges::any_of(entries_, [&](const std::string& entry) {
+             return lies_in(path, entry) && is_vacant(file_at(entry));
+           });
   }
 
   [[nodiscard]] std::string on_disk(const std::string& path, const std::string& content) const {
@@ -115,6 +145,8 @@ class Folder {
   }
 
  private:
+  /// Before `local_`, whose reading fills it.
+  std::set<std::string> borrowed_;
   plant::Plant local_;
   std::set<std::string> entries_;
   /// Without its copies of EDS files.

@@ -303,6 +303,8 @@ class StoppedTest(TwoFoldersCase):
             self.assert_refused(self.ben, "valves.eds")
             self.pull(self.ben)
             self.assertEqual((self.ben / "valves.eds").read_bytes(), comment + sheet)
+        (self.ben / "valves.eds").unlink()
+        self.assertIn("Added valves.eds", self.pull(self.ben))
         self.assertNotIn("eds_file", (self.ben / "plant.toml").read_text())
 
     def test_a_pull_brings_an_excerpt_of_a_gsdml_file_and_spares_the_whole_one(self):
@@ -326,6 +328,12 @@ class StoppedTest(TwoFoldersCase):
         self.deploy(self.anna)
         self.pull(self.ben)
         self.assert_up_to_date(self.ben)
+        for folder in (self.anna, self.ben):
+            (folder / "io.xml").unlink()
+            self.assertIn("Added io.xml", self.pull(folder))
+            self.assert_up_to_date(folder)
+        self.edit(self.plant, "io.xml", "other.xml")
+        self.assertIn("other.xml: No such file", self.pull(self.anna, status=2))
 
     def test_a_rollback_from_elsewhere_is_not_undone(self):
         self.deploy(self.ben, "--rollback")
