@@ -151,6 +151,14 @@ TEST_F(Gsdml, AWrongParameterListsTheRightOnes) {
   EXPECT_THAT(refusal_of("Label = 'long'"), HasSubstr("room for only 3"));
 }
 
+TEST_F(Gsdml, OnlyAParameterOfZeroAndOneIsTrueOrFalse) {
+  EXPECT_THAT(refusal_of("Offset = true"), HasSubstr("it takes -100 to 100"));
+  EXPECT_THAT(refusal_of("'Channel 0/Range' = true"), HasSubstr("it takes"));
+  EXPECT_THAT(refusal_of("Offset = 2.5"), HasSubstr("takes -100 to 100"));
+  edit_file("-100..100", "0..1");
+  EXPECT_EQ(records("Offset = true"), records("Offset = 1"));
+}
+
 TEST_F(Gsdml, AFaultyFileIsRefusedOnlyForWhatIsUsed) {
   edit_file(R"(Index="128" Length="12")", R"(Index="128" Length="10")");
   EXPECT_THAT(refusal_of(""), HasSubstr("lies outside its record"));

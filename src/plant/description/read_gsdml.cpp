@@ -18,7 +18,7 @@ gsdml::Settings read_settings(const Value& value) {
     if (const auto* const text = node.as_string()) {
       setting = text->get();
     } else if (const auto* const flag = node.as_boolean()) {
-      setting = gsdml::Number(flag->get() ? 1 : 0);
+      setting = flag->get();
     } else if (const auto* const whole = node.as_integer()) {
       setting = static_cast<gsdml::Number>(whole->get());
     } else {

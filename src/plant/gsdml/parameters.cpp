@@ -53,6 +53,12 @@ class Field {
     return type_ == "OctetString" || type_ == "VisibleString";
   }
 
+  [[nodiscard]] bool is_whole() const { return !type_.starts_with("Float"); }
+
+  [[nodiscard]] bool is_one_bit() const {
+    return type_ == "Bit" || (type_ == "BitArea" && ref_.attribute("BitLength").as_int(1) == 1);
+  }
+
   void put(std::string_view text, Bytes& record) const {
     if (!is_string()) {
       const std::optional<Number> number = parse_value(text);
@@ -162,7 +168,7 @@ class Choices {
  public:
   Choices(pugi::xml_node ref, const Catalog& catalog)
       : item_(catalog.find(Catalog::kValues, ref.attribute("ValueItemTarget").value())),
-        is_bit_(std::string_view(ref.attribute("DataType").value()) == "Bit") {
+        is_bit_(Field(ref).is_one_bit()) {
     if (Field(ref).is_string()) return;
     allowed_.add(ref, "AllowedValues");
     for (const pugi::xml_node each : item_.child("Assignments").children("Assign")) {
@@ -174,6 +180,14 @@ class Choices {
   [[nodiscard]] pugi::xml_node item() const { return item_; }
   [[nodiscard]] bool allows(Number number) const {
     return allowed_.empty() || allowed_.has(number);
+  }
+  /// It has no values but 0 and 1.
+  [[nodiscard]] bool is_switch() const {
+    if (is_bit_) return true;
+    if (!allowed_.empty()) return !allowed_.has(-1) && !allowed_.first_from(2);
+    return !named_.empty() && std::ranges::all_of(named_, [](const auto& each) {
+      return each.second == 0 || each.second == 1;
+    });
   }
   [[nodiscard]] std::optional<Number> value_of(const std::string& name) const {
     const auto name_of = &std::pair<std::string, Number>::first;
@@ -205,9 +219,17 @@ void set(const Parameter& parameter, const Settings::mapped_type& value, const C
   }
   const Choices choices(parameter.ref, catalog);
   used.insert(choices.item());
-  const std::optional<Number> number =
-      text != nullptr ? choices.value_of(*text) : std::get<Number>(value);
+  std::optional<Number> number;
+  if (text != nullptr) {
+    number = choices.value_of(*text);
+  } else if (const bool* const flag = std::get_if<bool>(&value)) {
+    if (choices.is_switch()) number = *flag ? 1 : 0;
+  } else {
+    number = std::get<Number>(value);
+  }
   if (!number || !choices.allows(*number)) throw InputError("it takes " + choices.text());
+  if (field.is_whole() && *number != std::floor(*number))
+    throw InputError("it must be a whole number, and takes " + choices.text());
   field.put(*number, *parameter.record);
 }
 

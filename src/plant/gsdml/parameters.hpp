@@ -9,8 +9,8 @@
 
 namespace vplc::plant::gsdml {
 
-/// By a parameter's name: a number, the name of a value, or the content of a string.
-using Settings = std::map<std::string, std::variant<Number, std::string>>;
+/// By a parameter's name: a number, the name of a value or the content of a string, or a flag.
+using Settings = std::map<std::string, std::variant<Number, std::string, bool>>;
 
 /// A submodule in its place.
 struct Fitted {
