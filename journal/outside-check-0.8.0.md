@@ -274,7 +274,7 @@ A fourth model tester that wrote none of vplc extended the third's load. [The pa
 | 4 | After a press, a stop, a deploy and a start, a slow task took the next confirmed press for the same one | 3321511 | `deploy_hides_a_press`: 4 edges for 8 presses on 055d3704, and 8 without the deploy. It passes since deb932fe |
 | 5 | `vplc shutdown` exited with 0 while the machine ran on. A host that was booting counted as not running, and then was handed the controller. The runbook warns of such a host | 5749930 | Seen once |
 | 6 | A `stay_safe` device was not locked, though it had held its outputs for 4.7 s. Its primary had died in a shutdown, and the heir had taken a stop. `vplc start` then drove it | 2019241 | Seen once |
-| 7 | A host was told as down 0.1 s after its `host_started`, and no later event said that it was up | 4908179 | Seen once |
+| 7 | A host was told as down 0.1 s after its `host_started`, and no later event said that it was up | 4908179 | Fixed. The watcher dated the old life's end by when its answer had been due |
 | 8 | A deploy that moved seats waited over 80 s for a controller that a power cut had left lost. The manual says 20 s. Hosts often missed the status then, which probably began that wait anew | 12869915 | With no load, it ended after 29 to 32 s in three trials |
 
 These promises were added to those above:

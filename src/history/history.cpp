@@ -103,6 +103,12 @@ void History::record_host(const std::string& host, std::uint64_t life, bool up, 
   const std::string topic = topic_of(host, life);
   const std::string state = state_of(topic);
   if (up ? state != "down" : state == "stopped") return;
+  // A watcher knows a death only to within a second, but it came before the next life began.
+  for (const std::string& other : log_.topics_under(lives_of(host))) {
+    const Time since = log_.topic(other).time;
+    if (state == "up" && state_of(other) == "up" && since > log_.topic(topic).time)
+      time = std::min(time, since - Time(1));
+  }
   record({{.kind = up ? "host_up" : "host_down",
            .host = host,
            .message =

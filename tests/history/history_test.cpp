@@ -424,6 +424,19 @@ TEST_F(HistoryTest, ADeathThatTwoHostsSeeIsToldOnce) {
                                           "host_down: is down, or out of reach of a"));
 }
 
+TEST_F(HistoryTest, ADeathThatIsNoticedLateIsToldBeforeTheRestart) {
+  a_.record_host("c", 5, false, start_ - 9s);
+  a_.record_host("c", 5, true, start_ - 8s);
+  History restarted(host("c"));
+  a_.log().add(lines_of(restarted));
+  a_.record_host("c", 5, false, time_now() + 1s);
+  std::vector<std::string> kinds;
+  for (const Event& event : events()) {
+    if (event.host == "c") kinds.push_back(event.kind);
+  }
+  EXPECT_THAT(kinds, ElementsAre("host_down", "host_up", "host_down", "host_started"));
+}
+
 TEST_F(HistoryTest, AHostTellsOfItsOwnDeathOnlyIfNobodyHas) {
   for (const bool stops : {true, false, true}) {
     History life(host("c"));
