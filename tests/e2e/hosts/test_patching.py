@@ -8,6 +8,7 @@ import subprocess
 import time
 
 from plant_case import PATIENCE_SECONDS, VPLC, PlantCase
+from processes import Process
 from stock_line import HOSTS, StockLine
 
 PACKAGING = pathlib.Path(__file__).parents[3] / "packaging"
@@ -72,6 +73,35 @@ class TurnsTest(Turns):
         for host in HOSTS:
             self.start_host(host)
         self.wait_until_whole()
+
+    def shutdown_around_a_start_of(self, host):
+        """A frozen device holds the hosts up, until the command is frozen in its turn."""
+        self.motor.send_signal(signal.SIGSTOP)
+        command = self.enterContext(Process(
+            [*self.switch.enter, VPLC, "shutdown", self.plant],
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+        self.addCleanup(command.kill)
+        self.wait_for(lambda: self.count("valves") == 0, "safe values")
+        command.send_signal(signal.SIGSTOP)
+        self.motor.send_signal(signal.SIGCONT)
+        self.wait_for(lambda: len(self.ended()) == len(HOSTS), "their ends")
+        self.start_host(host)
+        self.wait_for(lambda: self.status()["hosts"][host]["up"], "its answer")
+        command.send_signal(signal.SIGCONT)
+        return command.communicate(timeout=3 * PATIENCE_SECONDS)[0]
+
+    def test_a_shutdown_also_ends_a_host_that_starts_meanwhile(self):
+        self.reset_motor()
+        self.hosts["host1"].terminate()
+        self.hosts["host1"].wait(PATIENCE_SECONDS)
+        self.assertIn("host1 is shut down", self.shutdown_around_a_start_of("host1"))
+        self.assertIn(str(self.hosts["host1"].wait(PATIENCE_SECONDS)), NOT_RESTARTED)
+
+    def test_a_shutdown_names_a_host_that_is_started_again_meanwhile(self):
+        self.reset_motor()
+        said = self.shutdown_around_a_start_of("host1")
+        self.assertIn("host1 may still be running: it answers after its shutdown", said)
+        self.assertNotIn("switched off", said)
 
     def test_a_shutdown_after_two_deaths_does_not_call_the_outputs_safe(self):
         doomed = [self.hosts[host] for host in self.hosts_of_copies("line")[:2]]
