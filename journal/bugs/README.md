@@ -124,7 +124,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 758
+## Closed: 760
 
 ### Access
 
@@ -168,6 +168,7 @@
 - [`vplc rekey` did not say that a field of 0.4.0 keeps the old key](rekey-silent-on-old-field.md)
 - [`revoke` voided revisions that were good](revoke-voids-good-revisions.md)
 - [A revoked token's write was made afterwards](revoked-token-finishes-its-write.md)
+- [A shutdown says that no host runs, while one that was starting runs the machine](shutdown-misses-a-starting-host.md)
 - [A slow task's queue of edges overrides a force and a substitute](slow-tasks-queue-overrides-a-force.md)
 - [A spare with an old token blocked every change with a client's own id](spare-with-old-token-blocks-changes.md)
 - [Refused named tokens raised no alarm, and revocations from etcd were not audited](token-news-is-not-reported.md)
@@ -458,6 +459,7 @@
 - [Several dead units kept their neighbour at its safe values](dead-units-hold-up-their-gateway.md)
 - [A device's alarm lacks its cause, or has its old name](device-alarm-lacks-cause-or-name.md)
 - [A device is read before its `setup`](device-is-read-before-its-setup.md)
+- [A device that tripped during a shutdown is not locked at the next start](device-left-on-is-not-locked.md)
 - [A line with stock devices is `protected` before its restarted tie-breaker can vote](device-line-is-protected-before-its-tie-breaker-votes.md)
 - [A field that was told to let go misses the rollback](dismissed-field-misses-rollback.md)
 - [A reset that had failed was carried out later](failed-reset-carried-out-later.md)

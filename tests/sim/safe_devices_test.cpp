@@ -1,6 +1,7 @@
 // However a controller stops driving its stock devices, they get their safe values, and no lock or
 // pulse is missed.
 #include "host/spec.hpp"
+#include "lab/sim/client.hpp"
 #include "stock_line.hpp"
 
 namespace vplc::sim::stock {
@@ -101,6 +102,55 @@ TEST(SafeDevices, OneThatWasDarkAsItsControllerMovedIsLocked) {
   };
   EXPECT_FALSE(runs_after_cut_from(7));
   EXPECT_TRUE(runs_after_cut_from(1));
+}
+
+void command(Line& line, replica::RunCommand what) {
+  EXPECT_EQ(write_tag(line.world, 0, "Bottles", 0, what), Outcome::done);
+}
+
+TEST(SafeDevices, OneThatAStoppedRunLeavesOnIsLockedAtTheNextStart) {
+  const auto starts_after_leaving_on = [](std::optional<std::size_t> hung, Duration watchdog) {
+    Line line(1, kPeriod, [&](plant::Controller& controller) {
+      for (CouplerMap& coupler : controller.io.couplers) coupler.watchdog = watchdog;
+    });
+    const Duration usual = line.device(kMotor).exchange_time;
+    if (hung) line.device(*hung).exchange_time = 11s;
+    command(line, replica::RunCommand::stop);
+    for (const std::uint32_t host : {0, 1, 2})
+      line.world.host(host).set_presence(Presence::shutting_down);
+    for (const std::uint32_t host : {0, 1, 2}) shut_down(line.world, host);
+    if (hung) line.device(*hung).exchange_time = usual;
+    line.world.run_for(12s);
+    line.world.start_hosts();
+    line.world.run_for(5s);
+    command(line, replica::RunCommand::start);
+    line.world.run_for(1s);
+    EXPECT_TRUE(line.is_on(kValve));
+    return line.is_on(kMotor);
+  };
+  for (const Duration watchdog : {1s, 20s}) {
+    EXPECT_TRUE(starts_after_leaving_on(std::nullopt, watchdog));
+    EXPECT_TRUE(starts_after_leaving_on(kValve, watchdog));
+    EXPECT_FALSE(starts_after_leaving_on(kMotor, watchdog)) << to_ms(watchdog);
+  }
+}
+
+TEST(SafeDevices, OneThatTripsAsAStoppedRunEndsIsLockedThoughItTakesSafeValuesLater) {
+  Line line(1, kPeriod, [](auto& controller) { controller.io.couplers[kMotor].watchdog = 500ms; });
+  const Duration usual = std::exchange(line.device(kMotor).exchange_time, 1s);
+  command(line, replica::RunCommand::stop);
+  for (const std::uint32_t host : {0, 1, 2})
+    line.world.host(host).set_presence(Presence::shutting_down);
+  line.world.run_for(700ms);
+  line.device(kMotor).exchange_time = usual;
+  EXPECT_TRUE(line.world.stop_cleanly());
+  EXPECT_TRUE(is_safe(line));
+  line.world.start_hosts();
+  line.world.run_for(5s);
+  command(line, replica::RunCommand::start);
+  line.world.run_for(1s);
+  EXPECT_TRUE(line.is_on(kValve));
+  EXPECT_FALSE(line.is_on(kMotor));
 }
 
 TEST(SafeDevices, AResetFromBeforeAWaitOrASilenceDoesNotCount) {

@@ -226,8 +226,10 @@ void Devices::judge(Image& image, std::size_t number, DeviceRecord& record,
   const bool was_valid = image.valid_for(number) > 0;
   const bool has_failed = seen.report->failures != seen.failures || has_bit(suspected_, number);
   const bool serves = !has_failed && is_valid(number, record, was_valid, scan.began);
-  // The last host of a stopped plant that is shut down in turn has no lease.
-  const bool is_put_away = has_halted_ && (image.ledger().stopped & kStoppedByOperator) != 0;
+  // The last host of a stopped plant that is shut down in turn has no lease. That trips only a
+  // device which may still be on.
+  const bool is_put_away = has_halted_ && (image.ledger().stopped & kStoppedByOperator) != 0 &&
+                           !has_bit(unsafe(image.ledger()), number);
   if (has_failed || (was_valid && !serves && !is_put_away)) {
     record.lock(scan.scan);
     if (record.is_driven != 0) record.news |= kStatusTripped;
@@ -373,7 +375,12 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
     seen.failures = seen.report->failures;
     seen.edges = seen.report->edges;
   }
-  if (ledger.final != 0) left_on_ = unsafe(ledger);
+  if (ledger.final != 0) {
+    left_on_ = unsafe(ledger);
+    // Their own watchdogs will trip them.
+    for (const std::size_t number : Bits(left_on_))
+      image.set(ledger.devices[number].is_released, 0);
+  }
   image.set(ledger.device_permit,
             ledger.final != 0 && is_stopped && locked(ledger) == 0 ? permit() : 0);
 }
