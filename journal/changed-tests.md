@@ -798,4 +798,5 @@ A model that wrote none of these changes read each difference. It built nothing,
 | `load_test` refuses a period of 499 us, where it refused 500 us | Stricter, since it is now just below the limit. `direct_devices_test` has a period of 500 us |
 | The 14 further adapters of `AdapterPaths` have `hold_inputs` | **Weaker for `APrimaryThatIsCutFromAnyOfThemHandsOver`.** Seven of its seeds cut only one of those. Its trip used to halt the line, which `longest_gap` saw. Now a handover passes after 20 periods, where the watchdog is six. Only the test of adapters that are off needs the key. On real processes with 16 vital adapters, four such cuts each moved the controller within 2.5 periods |
 | `AdaptersThatAreOftenLateBringNoStorm` has adapters that are late by turns, and allows four connections to each in place of six | Stricter in its limit, over the same 8 s. Adapters that are always late no longer have a test there |
+| `AdapterPaths` has `hold_inputs` only in its two tests of adapters that are off or mute | It undoes the weakening above |
 | `line_of_adapters` takes an originator | As strict. The older tests keep the default |

@@ -84,3 +84,49 @@ A model tester saw this, and no test holds it yet.
 ## Where the trips come from
 
 The question for a machine of 32 cores: with the excuse of one late packet taken out, how many adapters trip at each size, when (in the start, at a kill, at a return or in calm), and what had stalled just then? And what keeps 9,000 from starting through the switch?
+
+Each letter is another virtual machine, and each row one run. "Before" is 5aba1302. "After" keeps its netlink sockets and [leaves a stalled thread](deaf-primary.md). "Three" also has [three witnesses](#three-witnesses), which were taken out again. Trips in the start are in brackets.
+
+| Machine | Build | Plant | Kills | Trips | Longest gaps | µs an exchange | Taken |
+|---|---|---|---|---|---|---|---|
+| A | Before | 3,000 on loopback and through the switch, and 9,000 through it | | No start in all three | | | 404 to 592 s |
+| B | Before | 3,000 | 10 | 1,044 (2,484) | 404, 13.8, 2.08 | 13.3 | 39 s |
+| B | After | 3,000 | 10 | **55** | 90, 23.2, 1.78 | 11.5 | 13 s |
+| B | After, while profiled | 3,000 | 7 | 141 | 285, 4.03, 1.77 | 11.7 | 7 s |
+| B | After | 9,000 through the switch | 2 | **0** (8) | 3.43, 2.08, 1.68 | 24.0 | 5 s |
+| C | Three | 3,000 | 20 | 9,607 | 896, 35, 2.37 | 17.4 | 33 s |
+| C | After | 3,000 | 8 | **34,502** (27) | 1,714, 177, 43 | 22.0 | 62 s |
+| C | Three | 3,000 | 8 | 2,295 | 422, 4.92, 2.10 | 17.0 | 13 s |
+| C | After | 900 at 10 ms on three hosts | 6 | 0 | **2.07** | 18.7 | None |
+| C | After, the second while profiled | 315 at 2 ms on three hosts | 6, 6 | 33, 64 | 24.9, 56.1 | 16.8, 15.7 | 3 s, 1 s |
+| D | After, with more CPUs for the simulator | The same | 6 | 5 (82) | 24.2 | 15.1 | 15 s |
+| D | Three | 9,000 on loopback | 20 | 3,784 | 38.6, 41.8, 2.22 | 13.5 | 106 s |
+| D | Three | 9,000 through the switch | 2 | 0 | 2.98, 2.01, 1.76 | 22.7 | 14 s |
+| D | Before | The same | | No start | | | 26 s |
+| E | Three | 3,000, twice | 7, 5 | 15,679 (255), 32,685 (14) | Each lost a controller, and gave up | 18.0, 23.5 | 26 s, 80 s |
+| E | Three | 9,000 on loopback | 2 | 88,111 | It did not recover | 58.4 | 385 s |
+
+In the second run of 3,000 on E, the checker found old outputs that had not gone safe, and one case of damage. [That is not traced](bugs/thousands-of-adapters-overload-a-machine.md). No other run had a wrong value, order or safe state.
+**The musts are missed.** The same build had 55 and 34,502 trips on two machines, so no pair of rows proves a gain, except that 9,000 now start through the switch.
+
+| Cause | Evidence | Done |
+|---|---|---|
+| The start through the switch | A fifth of all CPUs' time went into opening and closing netlink sockets, one for each test of a path and three a second for each `originator`. That takes a lock which all namespaces share | Each thread keeps one |
+| The machine | 3,000 adapters need 20 of its 32 CPUs at 11.5 µs an exchange. From 17 µs on, each kill or stall sets off a storm | Nothing. It needs a machine for each host |
+| The simulator | At 2 ms on three hosts, all failed adapters of one run belonged to one thread, which was busy without a pause for 83 and 107 ms while 20 CPUs were nearly idle | It gets some of the CPUs that are left over |
+| Kills | On B the longest gaps all began at a kill. One controller tripped at two deaths of a host that had no copy of it, while its two copies both claimed | Below |
+
+I first took the report's "field stalls" of 350 to 490 ms for the cause. But one run had a stall of 1.1 s and no trip, so that figure is no measure of an adapter's silence. A profile at 1,000 samples a second kept time with the simulator's ticks, and showed pauses that were not there.
+
+### Three witnesses
+
+With a fourth seat, one witness votes. If that dies and a copy stalls before it is replaced, a claim needs a dismissal. [With three](three-witnesses.patch), the two copies settle it themselves. These are simulated histories at 10 ms.
+
+| | One witness | Three | Three seats, as in 0.7.0 |
+|---|---|---|---|
+| The tie-breaker dies, and copies stall for up to 2.5 periods. The longest gap beyond the stall | 7.86 | 1.22 | 1.04 |
+| 1,200 storms in which the primary is killed. Those in which it had no standby just then | 245 | 257 | 308 |
+| Of those, the controller came back by itself | **137** | 43 | 18 |
+
+I landed three on the first row alone, and the lost controllers on E made me measure the others. A rescue needs every voter, and one of three often dies with the primary. A lost controller is worse than a trip, so one witness stays, and [the trip is open](bugs/stall-after-the-tie-breakers-death.md).
+An earlier dismissal when no voter answers at all might give both. It was not tried.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 74
+## Open: 77
 
 ### Access
 
@@ -39,6 +39,8 @@
 - [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
 - [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
+- [Thousands of adapters on one machine can fall into an overload that lasts](thousands-of-adapters-overload-a-machine.md)
+- [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
 
 ### Drills and tests
 
@@ -106,6 +108,7 @@
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
+- [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
 ## Assumed: 8

@@ -1,4 +1,6 @@
 // The tests of the paths to a controller's many adapters.
+#include <gtest/gtest-spi.h>
+
 #include "stock_line.hpp"
 
 namespace vplc::sim::stock {
@@ -7,12 +9,13 @@ namespace {
 constexpr std::uint32_t kAdapters = 16;
 constexpr std::uint32_t kMovingAddress = 0x0A00'00C8;
 
-Line line_of_adapters(std::uint64_t seed = 1, std::uint32_t originator = 0) {
+Line line_of_adapters(std::uint64_t seed = 1, std::uint32_t originator = 0,
+                      bool may_be_off = false) {
   return Line(seed, kPeriod, [=](plant::Controller& controller) {
     IoMap& io = controller.io;
     for (std::uint32_t number = 2; number < kAdapters; ++number) {
       io.couplers.push_back({.inputs = {2 + number, 1}, .watchdog = 6 * kPeriod});
-      io.couplers.back().hold_inputs = true;
+      io.couplers.back().hold_inputs = may_be_off;
       io.devices.push_back({.coupler = number, .poll = kPeriod});
     }
     for (DeviceMap& device : io.devices) device.enip.emplace().originator = originator;
@@ -68,7 +71,7 @@ TEST(AdapterPaths, APrimaryThatIsCutFromAnyOfThemHandsOver) {
 
 TEST(AdapterPaths, ThoseThatAreSwitchedOffHideNoCutFromThePrimary) {
   for (std::uint32_t seed = 1; seed <= 6; ++seed) {
-    Line line = line_of_adapters(seed);
+    Line line = line_of_adapters(seed, 0, true);
     for (std::size_t number = 2; number < kAdapters; ++number) line.device(number).cut_from = 7;
     line.world.run_for(5s);
     line.cut_from_devices(bit(0));
@@ -124,8 +127,29 @@ TEST(AdapterPaths, ItTriesAgainEverMoreRarelyWithNoTripAndStaysOnceItHears) {
   EXPECT_LE(line.longest_gap(), 2);
 }
 
-TEST(AdapterPaths, AnAdapterThatNoHostHearsMovesTheControllerRarely) {
+TEST(AdapterPaths, ASuccessorThatGoesDeafHandsBackBeforeAnyTrips) {
+  for (std::uint32_t seed = 1; seed <= 8; ++seed) {
+    Line line = line_of_adapters(seed, kMovingAddress);
+    line.device(kMotor).unheard_by = bit(0);
+    line.world.run_for(between(line.world.random(), 2s, 4s));
+    ASSERT_EQ(line.primary(), 1) << "seed " << seed;
+    line.device(kMotor).unheard_by = bit(1);
+    line.world.run_for(1s);
+    EXPECT_LE(line.longest_gap(), 2) << "seed " << seed;
+  }
+}
+
+// two-deaf-hosts-keep-a-controller.md
+TEST(KnownBugAdapterPaths, WithTwoDeafHostsTheThirdGetsTheController) {
   Line line = line_of_adapters(1, kMovingAddress);
+  line.device(kValve).unheard_by = bit(0) | bit(1);
+  line.world.run_for(5s);
+  const bool serves = line.is_on(kValve);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+}
+
+TEST(AdapterPaths, AnAdapterThatNoHostHearsMovesTheControllerRarely) {
+  Line line = line_of_adapters(1, kMovingAddress, true);
   line.device(kAdapters - 1).unheard_by = 7;
   EXPECT_LE(moves_during(line, 60s), 6);
   EXPECT_EQ(line.world.status(0).state, replica::RunState::protected_);

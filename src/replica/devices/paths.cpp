@@ -336,12 +336,14 @@ void DevicePaths::judge() {
   for (const std::size_t device : Bits(neglected_ == 0 ? deaf_to : 0)) {
     if (port_.paths().silent_since[device] - kHeardAfter > term_began_) absence_ = {};
   }
+  // For one that is about to trip, any other seat is worth a try.
+  const bool is_at_stake = neglected_ == 0 && (deaf_to & valid_) != 0;
   better_ = 0;
   cut_off_ &= ~concluded_;
   for (const SeatIndex seat : Bits(context_.other_seats())) {
     if (counts_[seat] > own && (is_cut || !has_bit(suspects_, seat))) better_ |= bit(seat);
     if (counts_[seat] <= own && counts_[seat] + count_bits(deaf_to) > own &&
-        !has_bit(suspects(), seat)) {
+        (is_at_stake || !has_bit(suspects(), seat))) {
       better_ |= bit(seat);
       leaves_deaf_ = neglected_ == 0;
     }

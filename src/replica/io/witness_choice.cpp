@@ -33,10 +33,7 @@ std::uint64_t choose_witnesses(const Spec& spec, const Members& members, SeatInd
                                std::uint64_t answering, std::uint64_t copies) {
   // With three seats, every move needs them all.
   const bool has_own_seat = members.count() > 3 && !has_bit(copies, lone);
-  // Just after a lone witness has died, a stall takes a dismissal to settle. Stock devices would
-  // trip.
-  const bool one_will_do = has_own_seat && !shares_rack(spec, lone, copies) && !spec.io.is_direct();
-  if (std::popcount(answering) < 3 || one_will_do) {
+  if (std::popcount(answering) < 3 || (has_own_seat && !shares_rack(spec, lone, copies))) {
     return bit(lone);
   }
   std::uint64_t three = 0;

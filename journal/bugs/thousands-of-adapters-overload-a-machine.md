@@ -1,0 +1,8 @@
+# Thousands of adapters on one machine can fall into an overload that lasts
+
+- **State.** Open.
+- **Found by** drills of 3,000 and 9,000 adapters on 32 shared CPUs.
+- **How it showed.** Tens of thousands of adapters tripped. Twice a controller was lost, and once the checker found old outputs that had not gone safe. [The runs](../stock-plant.md#where-the-trips-come-from) had three witnesses, which the release has not.
+- **Cause.** Not traced. A kill or a stall brings takeovers, trips and new connections, for which a full machine has no room. The finding of old outputs was not kept, so it is not known whether a host or the stalled simulator was at fault.
+- **Fix.** None yet.
+- **Test.** None: it has shown only at full size, on a machine whose CPUs stalled.
