@@ -14,6 +14,7 @@ Nothing tells "only I am deaf" from "it has stopped sending": unicast inputs go 
 The old primary would pass its proof of 100 connections within seconds, take the controller back, and be deaf again. So it withholds the proof for 8 s, and four times as long after each return in which it heard nothing.
 It still counts as reaching the adapter. Otherwise an adapter that is mute for everyone would leave a controller with no standby. The price is that `protected` may rest on a deaf standby, where neither knocks nor multicast show that.
 A model tester paused an adapter, which moved the controller, and then made the successor deaf. That would not hand back to a suspect, and the adapter tripped. So a suspect is now tried too while the adapter is still in service.
+An adapter that gets no outputs falls silent too. Each move then lost the finding that it had starved, so it was never kept out. The silence of an unproven connection now moves nothing.
 No message has changed, so a host of 0.7.0 can be the successor.
 
 In the simulator, at the default `watchdog` of six periods, none of 16 such faults tripped an adapter, and no output paused for two periods. An adapter that no host hears moves its controller at most six times in the first minute.

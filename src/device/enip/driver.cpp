@@ -64,6 +64,8 @@ Instant Driver::next_packet_at() const {
 Instant Driver::unheard_since() const {
   if (!link_ || proof_.is_on_trial()) return kNever;
   if (!link_->knows_input_number) return silent_since_ + kPatienceForFirstInputs / 2;
+  // It may lack outputs, which a successor would have to find out anew.
+  if (!proof_.is_proven()) return kNever;
   return silent_since_ - link_->input_interval_us * 1us;
 }
 
