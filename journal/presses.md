@@ -30,7 +30,7 @@ There is no queue. A press that finds another waits outside the scan with all of
 - A press that was cut short was refused, though a task could have seen it. A stop that waited for the program was confirmed, though a deploy could lose it. Both are now `unknown`. The flag `unseen` keeps a caller from repeating them.
 - Presses of separate writes that waited for the same scan were made together, and so for one length. A count in a fast task went up by 10 for one press, beside a press for a task of 500 ms. Only stops now join another write's press. Joining those of equal length would have kept more presses a second, but a sliced task can prolong one.
 - A deploy waited for a press, but not for the rest after it, which the new image lacks. Beside deploys, a task of 500 ms counted 9 to 11 of 15 presses in a row. The deploy now waits for the rest, or in a halt gives the new image a whole one.
-- That alone starved deploys beside two sliced tasks, 2 of 3 against none of 17, and presses still merged: a change that waits keeps long runs from beginning, also those that a press waits for. So presses and changes take turns. A rest is now prolonged as a hold is, since a run can take longer with the button up.
+- That alone starved deploys beside two sliced tasks, 2 of 3 against none of 17, and presses still merged: a change that waits keeps long runs from beginning, also those that a press waits for. So presses and changes take turns. A rest is now prolonged as a hold is, since a run can take longer with the button up. The rest that a change leaves is twice as long, and at first doubled again with each deploy in a halt.
 - An MQTT command went on after its first write's outcome was unknown, since any later press might be a stop that nobody had declared. So `Start` could be pressed without the `Reset` and the recipe before it. Now only declared stops follow. A command that starts a machine and then stops it needs its `stop_value`.
 
 ## Repeats

@@ -143,7 +143,8 @@ void Presses::leave_rest_in(ByteSpan image) const {
   if (hold_ == 0) return;
   Presses rest;
   // With no button to go by it cannot be prolonged, so it covers a wait for a run and then the run.
-  rest.hold_ = rest.age_ = std::min<std::uint16_t>(2 * hold_, INT16_MAX);
+  const bool is_doubled = buttons_.front().bit == 0;
+  rest.hold_ = rest.age_ = is_doubled ? hold_ : std::min<std::uint16_t>(2 * hold_, INT16_MAX);
   rest.count_ = scan_count_in(image);
   rest.put(image);
 }

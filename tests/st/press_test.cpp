@@ -124,6 +124,16 @@ TEST_F(Press, IsOverIfAnEarlierReleaseHasRunTheProgramSince) {
   EXPECT_EQ(counts("Jogs"), before);
 }
 
+TEST_F(Press, LeavesNoLongerRestAfterManyChangesThanAfterOne) {
+  ASSERT_TRUE(press("Jog"));
+  scan(7);
+  for (int changes = 0; changes < 5; ++changes) Presses(image_).leave_rest_in(image_);
+  scan(13);
+  EXPECT_FALSE(press("Jog"));
+  scan();
+  EXPECT_TRUE(press("Jog"));
+}
+
 TEST_F(Press, IsOnlyForABoolThatStaysInTheProgram) {
   EXPECT_THROW(button_for(*program_, program_->find_tag("Takes")), InputError);
   EXPECT_THROW(button_for(*program_, program_->find_tag("Lamp")), InputError);

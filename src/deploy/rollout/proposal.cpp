@@ -71,8 +71,14 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
   }
   if (undo && goal == 0)
     throw std::runtime_error("the last deploy was no rollback, so there is none to undo");
-  const Revision last =
-      last_change(newest, [&](std::uint64_t number) { return archive.get(number); });
+  const Revision last = last_change(newest, [&](std::uint64_t number) {
+    if (number < archive.oldest()) {
+      throw std::runtime_error(fmt::format(
+          "a rollback needs revision {}, which has been deleted. Deploy the older files instead",
+          number));
+    }
+    return archive.get(number);
+  });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {
     if (has_same_files(last, archive.get(last.number - 1))) {

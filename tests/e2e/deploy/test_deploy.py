@@ -305,6 +305,11 @@ class FolderTest(DeployCase):
         self.assertEqual(left, ["3.json", "4.json", "code"])
         self.deploy("--rollback")
         self.assert_runs(3)
+        self.edit(5)
+        self.deploy("--keep-revisions", "2")
+        (self.folder / "revisions" / "5.json").unlink()
+        self.assertIn("needs revision 5, which has been deleted",
+                      self.deploy("--rollback", status=1))
 
 
 class EtcdCase(WithEtcd, DeployCase):
