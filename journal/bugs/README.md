@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 77
+## Open: 80
 
 ### Access
 
@@ -30,6 +30,8 @@
 
 ### Devices and fields
 
+- [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
+- [Stations trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-stations.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
@@ -38,6 +40,7 @@
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
 - [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
 - [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
+- [A controller that was stopped and then changed says that its outputs may be on](safe-outputs-raise-an-alarm.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
 - [Thousands of adapters on one machine can fall into an overload that lasts](thousands-of-adapters-overload-a-machine.md)
 - [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
