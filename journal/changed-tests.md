@@ -800,3 +800,23 @@ A model that wrote none of these changes read each difference. It built nothing,
 | `AdaptersThatAreOftenLateBringNoStorm` has adapters that are late by turns, and allows four connections to each in place of six | Stricter in its limit, over the same 8 s. Adapters that are always late no longer have a test there |
 | `AdapterPaths` has `hold_inputs` only in its two tests of adapters that are off or mute | It undoes the weakening above |
 | `line_of_adapters` takes an originator | As strict. The older tests keep the default |
+
+## Presses, PROFINET's addresses and the spare seat, by a second reader
+
+A model that wrote none of these changes read each removed line of `tests/` from 5aba1302 to 2d8d3c5a. It built nothing, so it ran no mutant.
+
+| Change | Verdict of a model tester |
+|---|---|
+| `SpareSeat.AStallJustAfterTheTieBreakerHasDiedTripsNoDevice` became an expected failure | **Weaker, since its fix was taken back.** The known issues list the bug. It also lost its limit of four periods for a gap, and passes as long as any of its 100 seeds trips, so more trips would go unseen |
+| `expect_only_whole_runs` demands two more runs of each task | Stricter. It mends the narrowing above |
+| `AChangeWaitsUntilTheTasksHaveSeenAPressEnd` became `TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop` | Wider, since it has a stop, and as strict for the rest between two presses. **Narrower in two ways:** it no longer demands that the change itself waits, and it excuses deadlines in the case with no stop too. It had no upper limit, so it missed a rest that each deploy in a halt doubled. `press_test.cpp` has that now |
+| The check by tshark for `Set Req` moved from `OneStation` to `BlankStation` | As strict, with the same search for malformed frames. The other stations on a port begin with their address, so only `BlankStation` has a controller give one out there |
+| `panel_test.cpp` builds its list through `ExposedTags`, and two tests read warnings through `lines_of` | As strict. The assertions are the same |
+| `AdapterPaths` has `hold_inputs` only in two tests | As strict as before that key came, so the weakening above has ended |
+| `test_released.py` takes the answer to a commit from its class | As strict for the earlier releases. What 0.8.0 stored is at its level already |
+| The profile of `logix_controller_test.cpp` sets `Manual` by a write, where its tag began with it | As strict. A tag that has never run has a new test |
+| `station_test.cpp` expects the bytes of an output in the other order | As strict. That output is now declared as an `INT` |
+| `test_profinet.py` looks for a station's alarm among the events and not in a log, and for "is another product" without the station's name | As strict for the alarm. Slightly narrower for the name |
+| `gsdml_test.cpp` names a parameter by its menu, and the resume beside a silent host has a second seed | As strict, and stricter |
+| `terminal_check.cpp` takes the `poll` of a PROFINET station as it takes an adapter's | The same for adapters and Modbus devices |
+| `Reseater` can be steered, `ring_case.py` and `stock_line.py` serve more cases, and CMake's lists have more modules | As strict. The older tests keep the defaults |
