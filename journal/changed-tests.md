@@ -820,3 +820,5 @@ A model that wrote none of these changes read each removed line of `tests/` from
 | `gsdml_test.cpp` names a parameter by its menu, and the resume beside a silent host has a second seed | As strict, and stricter |
 | `terminal_check.cpp` takes the `poll` of a PROFINET station as it takes an adapter's | The same for adapters and Modbus devices |
 | `Reseater` can be steered, `ring_case.py` and `stock_line.py` serve more cases, and CMake's lists have more modules | As strict. The older tests keep the defaults |
+
+After that reading, `TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop` got back both things that it had lost.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 80
+## Open: 81
 
 ### Access
 
@@ -33,6 +33,7 @@
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [Stations trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-stations.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
+- [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
