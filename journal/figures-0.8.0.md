@@ -2,6 +2,37 @@
 
 All runs had the plant of `vplc generate`, on virtual AMD EPYC machines of 32 cores that ran nothing else. They alternated with 0.7.0, with a fresh seed each, and every run is listed. None had a wrong output.
 
+## Twenty kills, at the release
+
+This is `vplc drill --duration 120s --kills 20`, at 3592e426, on Linux 6.18. Later commits changed stock devices, presses and commands, and were not measured so. Every kill counted, and each run checked over 15 million scans, with no order violation and no lost count.
+The seeds were 331, 1946 and 17720 for 0.7.0, and 28345, 11815 and 18934.
+
+This release's drill [uses its memory once](lane-stalls.md#the-change) before it starts, which is a gain of the test and not of the product. So before each run of 0.7.0, a script used and freed the same 22 GB, from all CPUs.
+
+| | 0.7.0 | 3592e426 |
+|---|---|---|
+| Verdict | Late, held, late | Held, held, held |
+| Seconds for which other tenants held the CPUs | 3.4, 0.5, 0.6 | 0.7, 0.4, 0.4 |
+| Machine stops | 14, 0, 0 | 0, 0, 0 |
+| Longest gap at 2 ms | 2.74, 1.77, 4.07 | 1.74, 1.75, 1.49 |
+| At 10 ms | 1.50, 1.37, 2.38 | 1.47, 1.41, 1.59 |
+| At 100 ms | 1.23, 1.21, 1.22 | 1.06, 1.07, 1.06 |
+| Trips | 168, 0, 23 | 0, 0, 0 |
+| Unprovoked takeovers | 1,191, 414, 807 | 334, 158, 176 |
+| Degraded scans | 182, 41, 95 | 36, 31, 26 |
+| Overhead at 2 ms, in µs | 42.4, 39.8, 40.5 | 40.8, 35.4, 36.6 |
+| At 10 ms | 73.9, 68.0, 70.8 | 73.7, 59.1, 63.6 |
+| At 100 ms | 467, 452, 467 | 442, 394, 409 |
+| Datagrams for a 2 ms scan | 2.32, 2.29, 2.30 | 2.42, 2.39, 2.39 |
+| The largest host, in MB | 176, 179, 191 | 186, 185, 187 |
+
+**Two periods held in three runs in a row.** The targets for quiet runs, 1.5 at 2 ms and 1.3 at 10 ms, are missed, and that of 1.1 at 100 ms is met.
+0.7.0 met the noisier machine in each pair, clearly so in the first. Its third run had one lane that stalled for 5 ms, and later five for up to 10 ms. Such stalls have tripped this release too, so three runs do not prove that it would have held.
+
+The overhead is 0.96, 0.89 and 0.90 times that of 0.7.0, where the target is 0.8. [An earlier commit](lane-stalls.md#the-result) had 1.07 in runs of 60 s, and we did not trace the difference. Take the cost as about that of 0.7.0.
+
+A fourth such run, on another machine and with a recording, [had 5,949 trips](where-the-time-goes.md#at-f949f291).
+
 ## Twenty kills, after the work on storms and late claims
 
 This is `vplc drill --duration 120s --kills 20`, at 1fcb4908. Every kill counted, and each run checked over 15 million scans. The seeds were 20733, 23067 and 28825 for 0.7.0, and 21152, 9993 and 25809.
@@ -80,8 +111,28 @@ One whole roll at stretch 5 ran on a shared Intel Xeon, with 30 hosts, for 583 s
 
 Three drills of `examples/rotary` with 20 kills had longest gaps of 1.04, 1.18 and 4.40 periods. The last had 1,398 machine stops and 5 trips. None had a following error.
 
-## Questions for a machine of its own
+## On a machine of its own
+
+We took one with 32 cores, 64 GB and Linux 7.3 for three questions. Bare loops on it lost 0.4% of their time to other tenants. Each ran once, at f949f291, and with no run of 0.7.0 beside it.
 
 1. Does the reference plant roll from 0.7.0 with no wrong value and no trip at stretch 5, and what happens at 2 ms?
-2. Where does the time go in the released build?
+2. Where does the time go in the released build? [The table](where-the-time-goes.md#at-f949f291) answers that.
 3. Does the checker keep up with 15 minutes and 150 kills, and how many trips are there for each hour, raw and outside machine stops?
+
+### The whole roll from 0.7.0
+
+This is `vplc drill --duration 10s --rolling-restart --upgrade-from`, with all 30 hosts and the commit. No output, order or count was wrong. **Both were late, so the target of no trip is missed.**
+
+| | Stretch 5, seed 25870 | Unstretched, seed 15003 |
+|---|---|---|
+| Seconds measured, and millions of scans checked | 591, 15.0 | 203, 26.0 |
+| Seconds stolen, of all CPUs | 123 | 23 |
+| Machine stops, and the longest in ms | 1, 7.2 | 92, 7.6 |
+| Longest gap at each period | **2.71,** 1.13, 1.02 | **6.62,** 1.81, 1.15 |
+| Trips, and episodes of misses | **54,** 1 | **3,599,** 4 |
+| Misses, and those outside machine stops | 54, 54 | 3,351, 1 |
+| Misses with a floor under 1.5 | 54 | 2,134 |
+| Unprovoked takeovers | 170 | 1,207 |
+| The largest host, in MB | 161 | 235 |
+
+In the one episode at stretch 5, six or more lanes stalled for 5 to 15 ms.

@@ -67,3 +67,24 @@ The hosts' cores were 4.0 for the programs, 3.0 for vplc's own code, 2.8 in the 
 - A start has a tail of a tenth of its time. What fills its first 4.8 s was not measured.
 
 [Thirty machines](thirty-machines.md) has the same table with one host to a machine.
+
+## At f949f291
+
+This is release 0.8.0 but for its last mends, in one run of 120 s with 20 kills (seed 9457), on a virtual AMD EPYC of 32 cores that ran nothing else. Its hypervisor took 0.1% of the CPUs' time, and the canary saw 21 machine stops. No output was wrong, and **5,949 couplers tripped.** [Three runs on a quieter machine](figures-0.8.0.md#twenty-kills-at-the-release), with no recording, had no trip.
+
+| Phase | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| From `vplc up` until a host's controllers are protected, in s, of 30 hosts | Not counted | 4.78 | 5.11 | | 7.22 |
+| Gap at a primary's death, 2 ms, of 135 controllers | 1.0 | 1.05 | 1.08 | 1.13 | 1.17 |
+| The same at 10 ms, of 167 | 1.0 | 1.03 | 1.15 | 1.27 | 1.27 |
+| The same at 100 ms, of 99 | 1.0 | 1.02 | 1.03 | 1.04 | 1.04 |
+| Any gap at 2 ms | 1.0 | | | 1.1 | **14.79** |
+| Any gap at 10 ms | 1.0 | | | 1.1 | **2.85** |
+| Any gap at 100 ms | 1.0 | | | 1.1 | 1.20 |
+| From an input to its output at 2 ms, near faults and misses | 0.5 | 1.00 | 1.00 | 1.03 | 2.85 |
+| Until a dead host's controllers have two standbys again | 3 ms | | | | 213 ms |
+
+The hosts' cores were 3.6 for the programs, 2.3 for vplc's own code, 2.4 in the kernel, 0.9 in the background and 12.8 polling. With the first table's limits that is 9.2 cores of work where 5.6 would do, or 1.6 times the limit. Waits for the disk were not measured again.
+
+**What stands in the way** is still the tail, and not the deaths. No death reached 1.3 periods, and 99.99% of all gaps at 2 ms are under that.
+The drill counted 3,678 misses as avoidable, and 637 takeovers with no fault. The script keeps no report, so we do not know which stalls were behind this run's long gaps. [Others were traced](lane-stalls.md#stalls).
