@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 81
+## Open: 80
 
 ### Access
 
@@ -31,7 +31,6 @@
 ### Devices and fields
 
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
-- [Stations trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-stations.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
@@ -131,7 +130,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 760
+## Closed: 761
 
 ### Access
 
@@ -459,6 +458,7 @@
 - [A busy port 2222 trips another controller's devices](busy-port-stalls-other-devices.md)
 - [Two changes of primary in a row trip a device](changes-of-primary-use-up-a-watchdog.md)
 - [A forward step of a field's clock tripped couplers](clock-step-trips-couplers.md)
+- [Stations trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-stations.md)
 - [An adapter's dead connection is awaited for a whole `watchdog`](dead-connection-is-awaited.md)
 - [A device that is switched off is blamed on the other hosts](dead-device-is-blamed-on-hosts.md)
 - [A dead unit with many write requests tripped its neighbour](dead-unit-holds-up-gateway.md)

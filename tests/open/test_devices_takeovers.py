@@ -50,8 +50,10 @@ class CutFromStations(PlantCase):
         # The gap depends on when in a period the cut comes, and each controller has its own phase.
         cuts = [f"--fault={500 + 3010 * each}ms:cut-field:host0{1 + each}:1500ms"
                 for each in range(3)]
-        report = self.drill("--duration", "9s", *cuts)
         with known_bug("cut-from-devices-passes-three-periods", "not less than or equal to 3"):
-            self.assertLessEqual(report["periods"][0]["gap_max_periods"], 3)
-        with known_bug("cuts-in-turn-trip-stations", "!= 0"):
-            self.assertEqual(report["safe_trips"], 0)
+            # Now and then all three stay within three periods.
+            for _ in range(8):
+                report = self.drill("--duration", "9s", *cuts)
+                # Each cut comes while the host of the one before proves its paths.
+                self.assertEqual(report["safe_trips"], 0)
+                self.assertLessEqual(report["periods"][0]["gap_max_periods"], 3)

@@ -11,6 +11,8 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
+/// Routine tests are twice as far apart.
+constexpr Duration kSoonAgain = std::chrono::seconds(1);
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -24,7 +26,7 @@ void DeviceTask::await(device::Waits& waits) const {
   if (const Instant next = orders.value().next_due(); stepped_at_ < next) waits.until(next);
   knocks_.await(waits);
   for (const auto& [device, ear] : ears_) waits.until(ear->listen_by());
-  if (untested_ != 0) waits.at_leisure(tested_at_);
+  if (untested_ != 0) pings_again() ? waits.until(tested_at_) : waits.at_leisure(tested_at_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
@@ -233,6 +235,7 @@ void DeviceTask::begin_test(Instant now) {
   std::erase_if(ears_,
                 [&](const auto& ear) { return orders.value().devices[ear.first].group == 0; });
   untested_ = orders.value().tested;
+  is_repeat_ = served == 0 && untested_ == report_.reached && now - kSoonAgain < tested_at_;
   failed_ways_.clear_if([](std::size_t) { return true; });
   for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);
   for (auto& [addresses, server] : servers_) {
@@ -247,6 +250,10 @@ void DeviceTask::begin_test(Instant now) {
   tested_at_ = now;
   least_test_ = orders.value().least_test();
   test_judged_at_ = untested_ != 0 ? kNever : now + least_test_;
+}
+
+bool DeviceTask::pings_again() const {
+  return is_repeat_ && orders.value().io->device_of(*Bits(untested_))->profinet;
 }
 
 void DeviceTask::widen_test(Instant now) {
@@ -267,7 +274,7 @@ void DeviceTask::widen_test(Instant now) {
 
 void DeviceTask::follow_test(device::Waits& waits, Instant now) {
   if (!is_testing_) return;
-  if (untested_ != 0 && waits.take_leisure()) widen_test(now);
+  if (untested_ != 0 && (pings_again() || waits.take_leisure())) widen_test(now);
   // A thread that is behind has yet to look at its sockets.
   if (waits.woke_at() >= test_judged_at_) {
     test_judged_at_ = kNever;

@@ -61,6 +61,9 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   [[nodiscard]] std::string why_no_inputs(std::size_t device) const;
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
+  /// The next of `untested_` is a station that has just answered, as in a suspect's proof. That
+  /// takes no leisure, or the test for a handover would wait behind hundreds of pings.
+  [[nodiscard]] bool pings_again() const;
   /// Begins it for the next device.
   void widen_test(Instant now);
   void note_failed_way(std::size_t device, Instant now);
@@ -79,6 +82,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// Without these two, a step need not visit the servers.
   bool has_names_ = false;
   bool is_testing_ = false;
+  bool is_repeat_ = false;
   /// These four are by device.
   std::array<plant::NameCheck, kMaxDirectDevices> name_checks_;
   std::array<Ways*, kMaxDirectDevices> ways_{};
