@@ -1,6 +1,6 @@
 # The figures of 0.8.0
 
-All runs had the plant of `vplc generate`, on virtual AMD EPYC machines of 32 cores that ran nothing else. They alternated with 0.7.0, with a fresh seed each, and every run is listed. None had a wrong output.
+Unless a section says otherwise, runs had the plant of `vplc generate`, on virtual AMD EPYC machines of 32 cores that ran nothing else. They alternated with 0.7.0, with a fresh seed each, and every run is listed. None had a wrong output.
 
 ## Twenty kills, at the release
 
@@ -109,7 +109,7 @@ One whole roll at stretch 5 ran on a shared Intel Xeon, with 30 hosts, for 583 s
 
 ## The rotary filler
 
-Three drills of `examples/rotary` with 20 kills had longest gaps of 1.04, 1.18 and 4.40 periods. The last had 1,398 machine stops and 5 trips. None had a following error.
+Three drills of `examples/rotary` with 20 kills had longest gaps of 1.04, 1.18 and 4.40 periods. The last had 1,398 machine stops and 5 trips. None had a following error. [At the release](task-slices.md#at-the-release), three of three held.
 
 ## On a machine of its own
 

@@ -166,5 +166,18 @@ In the simulator, standbys that are back 0.35, 0.25 and 0.15 periods before the 
 | `stalls`, `noise` and `hiccups` | 0 | 0 | 1,121 | 1,121 |
 | `pause` | 118,800 | 118,800 | 2 | 2 |
 
-**No drill on a quiet machine has run with this second change.** On the four shared CPUs, at a load of 70, the slow task had 1.39 periods. The rotary filler had 2.05, with 10 misses and no trip or following error, and the field had stalled in its longest gaps.
+With this second change, on the four shared CPUs, at a load of 70, the slow task had 1.39 periods. The rotary filler had 2.05, with 10 misses and no trip or following error, and the field had stalled in its longest gaps.
 The real stalls fit it by their lengths, but their times were not recorded. If both standbys stand still past the limit, no rule can help.
+
+## At the release
+
+These drills ran at f20f6702, on a virtual AMD EPYC of 32 cores that lost at most 0.15 s of CPU time in each. Each had 40 s, 20 kills and a fresh seed. All six held, with no trip, wrong value or following error.
+
+| | First | Second | Third |
+|---|---|---|---|
+| `bench/st/slow_task`: longest gap | 1.23 | 1.45 | 1.44 |
+| Machine stops, and the seed | 0, 15404 | 0, 26561 | 0, 23268 |
+| `examples/rotary`: longest gap | 1.17 | 1.10 | 1.06 |
+| Machine stops, and the seed | 0, 25424 | 0, 24929 | 1, 3948 |
+
+This machine was quieter than the one that had the misses, with one stop where that had 21. So the runs show that the bound holds, and not that the second change has ended those misses.

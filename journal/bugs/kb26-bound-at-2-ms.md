@@ -9,7 +9,7 @@
   Stalls of single hosts that come within three periods of each other cost one in one history of five at half a period, and in all five at three quarters. So stalls that are too short and too scattered to count as a stop of the machine can add up to a miss.
   That fits the drills' reports, whose longest gaps list short stalls of several hosts. It is not shown to be the cause of every real miss.
 - **Open.** [Recovery](../recovery.md) ends most of the storm that followed a stall, and the alarm is gone. No fix is possible for a stop of the whole machine that lasts over a period.
-- **Traced since.** [Single misses](../traced-misses.md) has their causes and the fixes. [The release's figures](../figures-0.6.0.md) are the newest.
+- **Traced since.** [Single misses](../traced-misses.md) has their causes and the fixes. In [the newest figures](../figures-0.8.0.md), three runs on a quiet machine held. On one that stalled, a run with kills and both upgrades from 0.7.0 did not.
 - **Rarer since** [copies stay together in a storm](../amplified-storms.md): stalls of three quarters of a period trip 8 histories of 130.
 - **To try next.** Dedicated cores, to tell the machine from the protocol.
 - **Test.** `KnownBugDeadlines.StallsThatAreHarmlessTogetherTripNothingWhenTheyComeApart`.
