@@ -135,4 +135,26 @@ This is `vplc drill --duration 10s --rolling-restart --upgrade-from`, with all 3
 | Unprovoked takeovers | 170 | 1,207 |
 | The largest host, in MB | 161 | 235 |
 
-In the one episode at stretch 5, six or more lanes stalled for 5 to 15 ms.
+In the one episode at stretch 5, 29 lanes stalled for up to 16 ms, with no machine stop. It came 14 s after a drain and 6 s before the next, when 25 hosts had the new release. Its cause is not traced.
+Unstretched, three of the four episodes came at 82 and 202 s, which are 120 s apart, like the pauses below.
+
+### Fifteen minutes
+
+This is `vplc drill --duration 900s --kills 150`, with seed 25281. All 150 kills counted, and all 114 million scans were checked. No output, order or count was wrong, and no controller was lost. **The target of no trip is missed.**
+
+| | In the run | For each hour |
+|---|---|---|
+| Trips, all at 2 ms | **18,625** | 74,500 |
+| Misses | 18,774 | 75,096 |
+| Misses outside machine stops | **1,336** | 5,344 |
+| Episodes of misses | 11 | 44 |
+| Episodes with no machine stop | 4 | 16 |
+
+The report tells misses apart by machine stops, but not trips. The two counts are nearly the same, since the watchdog is two periods.
+The longest gaps were 12.00, 1.81 and 1.13 periods, and the drill called 13,684 misses avoidable. There were 183 machine stops of up to 7.2 ms, 47 s stolen, 3,780 unprovoked takeovers and 2,246 degraded scans. The largest host took 240 MB.
+
+- **This machine pauses every 120 s.** Seven episodes came at 97.5, 217.5 and so on to 817.7 s, each with 4 to 9 machine stops and 30 to 60 stalled lanes. They hold 17,465 of the misses.
+- One episode was at a kill, with four stalled lanes, a gap of 2.22 and 12 misses. Another came 0.6 s after a kill, with 12 stalled lanes, 2.86 and 152.
+- Two came in the last eight seconds, with 19 and 41 stalled lanes and all of the field. They had gaps of 3.12 and 2.13, and 1,096 and 49 misses.
+
+The checker kept up. Its backlog reached 15.9 GB, which is where it begins to check while the plant runs, and it needed 24 s afterwards.

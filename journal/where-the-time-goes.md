@@ -87,4 +87,4 @@ This is release 0.8.0 but for its last mends, in one run of 120 s with 20 kills 
 The hosts' cores were 3.6 for the programs, 2.3 for vplc's own code, 2.4 in the kernel, 0.9 in the background and 12.8 polling. With the first table's limits that is 9.2 cores of work where 5.6 would do, or 1.6 times the limit. Waits for the disk were not measured again.
 
 **What stands in the way** is still the tail, and not the deaths. No death reached 1.3 periods, and 99.99% of all gaps at 2 ms are under that.
-The drill counted 3,678 misses as avoidable, and 637 takeovers with no fault. The script keeps no report, so we do not know which stalls were behind this run's long gaps. [Others were traced](lane-stalls.md#stalls).
+The drill counted 3,678 misses as avoidable, and 637 takeovers with no fault. The script keeps no report, so we do not know which stalls were behind this run's long gaps. This machine [paused every 120 s](figures-0.8.0.md#fifteen-minutes) in the next run, with gaps of up to 12 periods. [Others were traced](lane-stalls.md#stalls).
