@@ -24,4 +24,7 @@ Later the upgrade's cases went under the same scheduler, where they had run one 
 
 A cold build takes 104 CPU-minutes, and most of that is the standard library's templates in each file. A precompiled header of the standard library saved about 1.1 s of 6 s a file, and with the JSON library in it nothing: gcc instantiates its templates again in every file. It was not kept.
 
-Beside other work, and with a warm compiler cache, lint took 299 to 386 s, the tests 657 s, and the upgrade from 0.7.0 136 s. So the whole run still misses 20 minutes. Lint is the cheapest to shorten: clang-tidy checks 88 files again alone, since their batches fail.
+With everything built, the whole run took 1,199 and 1,201 s. Lint had 276 s of that, and the real-time tests ended with a wait for long modules that had started last.
+The linters now run side by side, clang-tidy checks a failed batch's files without waiting for the other batches, and more of the long modules start first. Beside other work, lint then took 211 to 335 s and the tests 577 to 636 s. The first run that passed took 1,126 s, with a warm compiler cache.
+
+A cold run still misses 20 minutes, and five runs in a row were not made. With the sanitizers, all 199 modules that CI leaves out passed on 5aba1302, which is before PROFINET.

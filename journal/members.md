@@ -89,6 +89,10 @@ The [outside check](outside-check-0.8.0.md)'s run `healing` passed six times of 
 Seeds 6664985 and 16370884, which had stalled, ran on 2aec1109 and on b8d111b5, and seeds 2512116 and 52107 on the second. A seed does not fix the moment of a death, so the simulator's sweep is the better evidence.
 The first two runs shared their CPUs with a sweep of the simulator, and had soft findings: MQTT devices died needlessly 12 times, and the history had three trips that no coupler made, 0.3 s into a cut of two hosts. In three runs a status took about 2 s. None of those was traced.
 
+### On the release
+
+Three renewals of the default load on d9bf515d, and three on 20de80ff, had no trip, stop or lost write. Their seeds were 827 (37 kills), 568 (33 kills), 134 (30 kills), 667 (32 kills), 864 (30 kills), 801 (32 kills). The eight scripts passed on both.
+
 ## What is argued and not checked
 
 - An heir is named by its number. A former host that is cut off with a deposed primary goes on scanning, and could pass for the heir once a newcomer has its number and is the heir. It drops its copy at the first report that it gets, and numbers are used again only when all eight have been.

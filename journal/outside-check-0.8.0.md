@@ -383,3 +383,39 @@ Findings that the manual allows, or that load may explain:
 
 Not checked: PROFINET, two networks, three racks, healing of a witness, gears, cams and velocity mode, `originator = "host"`, presses beside 0.7.0, the OPC UA server's logins, wrong calendars, periods under 40 ms and large plants.
 No real adapter, drive or panel was used, and the mock adapters follow the same reading of the standard as the project's own.
+
+## The repeat after the last fix
+
+This ran once on 20de80ff, with fresh seeds, on a machine with little else to do. **18 runs of 19 passed.** They had 371 faults and 37,084 confirmed writes, and none of those was lost. The three scripts of the fourth check passed too.
+
+| Run | Seed | Faults | Confirmed writes | Result |
+|---|---|--:|--:|---|
+| `opcua` | 5254560 | 19 | 2,332 | Passed |
+| `trust` | 10021178 | 10 | 1,374 | Passed |
+| `seats` | 6009438 | 14 | 2,250 | Passed |
+| `tasks` | 5027402 | 15 | 2,790 | Passed |
+| `silent5` | 5217374 | 9 | 1,744 | Passed |
+| `periods` | 6666525 | 18 | 2,521 | Passed |
+| `single` | 3589711 | 40 | 2,611 | Passed |
+| `adapters` | 14693755 | 41 | 2,471 | Passed |
+| `adapters2` | 11991954 | 15 | 2,146 | Passed |
+| `roll` | 11856001 | 28 | 2,220 | Passed |
+| `healing` | 1329020 | 12 | 1,900 | Passed |
+| `shutdown4` | 14019300 | 18 | 1,427 | Passed |
+| `tasks2` | 373121 | 24 | 1,849 | Passed |
+| `multi3` | 5722207 | 16 | 1,797 | Passed |
+| `shutdown` | 3886026 | 21 | 1,319 | Passed |
+| `multi4` | 12716744 | 24 | 1,923 | Passed |
+| `silent3` | 10392464 | 9 | 1,410 | Passed |
+| `rooms3` | 12667184 | 20 | 1,119 | Passed |
+| `rooms5` | 8637788 | 18 | 1,881 | **Failed:** the history |
+
+In the run that failed, a host beyond a cut told of a controller as `lost`, and [no `running` followed](bugs/history-tells-of-a-loss-beyond-a-cut.md). The controller had its primary throughout.
+The soft findings were of the kinds above, and were not traced again.
+
+Of the earlier testers' scripts, 401 of 442 passed, as on 5aba1302. Two changed their result:
+
+- `new_standbys_stand_in_for_the_only_disk` now set up, and passed.
+- `busy_controller_answers_unknown` had 86 answers of 504 among 4,409. That depends on the load: with nine copies at once, it showed in one of three runs of 0.7.0, two of 5aba1302 and none of this build.
+
+On that commit, the packages passed `scripts/test-package` from 0.7.0's, under systemd and on three machines.

@@ -87,3 +87,7 @@ With the driver changed to ask for it, p-net also reached cyclic data by the sta
 |---|---|---|---|---|---|
 | 40 ms, 32 ms | About 60 | Held | 1.94 periods | 0 | 0 |
 | 10 ms, 8 ms | Up to 140 | **Late** | 5.06 periods | 411, all in two stalls of 12 and 14 ms with no kill | 0 |
+
+## On the release
+
+On 20de80ff, p-net at 8 ms kept its one connection through 49 deaths and 51 drains, at a period of 20 ms. The longest pauses were 35.8 and 14.5 ms. It kept it through 20 freezes too, and no primary sent a frame after it woke.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 80
+## Open: 81
 
 ### Access
 
@@ -79,6 +79,7 @@
 ### Status and history
 
 - [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
+- [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [One host of 300 passed 256 MB](one-host-of-300-passes-256-mb.md)
 
