@@ -822,3 +822,5 @@ A model that wrote none of these changes read each removed line of `tests/` from
 | `Reseater` can be steered, `ring_case.py` and `stock_line.py` serve more cases, and CMake's lists have more modules | As strict. The older tests keep the defaults |
 
 After that reading, `TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop` got back both things that it had lost.
+
+A model tester read the change of `CutFromStations` that came with its fix. It is stricter on trips. Its limit of a gap is the same, but that expected failure now needs only one drill of eight.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 81
+## Open: 82
 
 ### Access
 
@@ -31,6 +31,7 @@
 ### Devices and fields
 
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
+- [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
