@@ -335,7 +335,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
                                                 std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  if (const ByteView patch = steer_runs(image, late_mark); !patch.empty())
+  if (const ByteView patch = runs_.steer(image, has_held_change(), late_mark); !patch.empty())
     applied_[applied++] = patch;
   st::Presses presses(image.program());
   bool has_pressed = false;
@@ -393,25 +393,6 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
   }
   if (has_pressed) applied_[applied++] = begin(presses, image);
   return {applied_.data(), applied};
-}
-
-ByteView Clients::steer_runs(Image& image, std::optional<std::uint32_t> late_mark) {
-  const bool is_mid_run = st::has_run_flag(image.program(), st::kMidRun);
-  if (!is_mid_run && !late_mark) return {};
-  wire::Writer writer(run_patch_);
-  const auto put = [&](std::uint32_t offset, std::uint8_t mask, std::uint8_t bits) {
-    const wire::Patch patch{offset, mask, {&bits, 1}};
-    writer(patch);
-  };
-  if (is_mid_run && image.ledger().fault()) {
-    // A run that went on after its fault would only meet that again.
-    put(st::kRunFlagsAt, st::kMidRun, 0);
-  } else if (is_mid_run && has_held_change() && !st::Presses::any_in(image.program())) {
-    put(st::kRunFlagsAt, st::kWindDown, st::kWindDown);
-  }
-  if (late_mark) put(*late_mark, 1, 1);
-  wire::apply_patches(writer.written(), image.program(), [&](Region part) { image.mark(part); });
-  return writer.written();
 }
 
 ByteView Clients::begin(const st::Presses& presses, Image& image) {

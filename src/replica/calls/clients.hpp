@@ -2,6 +2,7 @@
 
 #include "replica/calls/panel_writes.hpp"
 #include "replica/calls/request.hpp"
+#include "replica/calls/run_steering.hpp"
 #include "replica/state/image.hpp"
 
 namespace vplc::replica {
@@ -93,18 +94,14 @@ class Clients {
   [[nodiscard]] bool has_held_change() const;
   /// Puts them into the image, and gives the patches that do the same.
   ByteView begin(const st::Presses& presses, Image& image);
-  /// Has the tasks that run in slices hurry, wind down for a change, or give up after a fault. It
-  /// is a patch, as a client's write is, so that a replay does the same. Empty in nearly every
-  /// scan.
-  ByteView steer_runs(Image& image, std::optional<std::uint32_t> late_mark);
   void obey(const Request& request, Image& image) const;
 
   Instant began_;
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops + 2> applied_{};
-  /// One of those, in a scan that steers the tasks' runs.
-  std::array<std::uint8_t, 32> run_patch_{};
+  /// Gives one of those, in a scan that steers the tasks' runs.
+  RunSteering runs_;
   /// The last of those, in a scan in which presses begin.
   std::array<std::uint8_t, st::kLineBytes> press_patches_{};
   WriteOrder order_;
