@@ -287,7 +287,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   // Every deploy begins with this call.
   if (call.verb == client::Verb::programs && !request.header(client::kDirectHeader).empty() &&
       (request.header(client::kProtocolHeader) != std::to_string(wire::kHostProtocol) ||
-       (plant_.level > Level::k0_7 && request.header(client::kLevelHeader).empty()))) {
+       level_named(request.header(client::kLevelHeader)) < plant_.level)) {
     return respond(client::Result::refused,
                    "this command is of another release than the host, which runs " VPLC_VERSION);
   }

@@ -296,7 +296,8 @@ const Registration kCheck({
         plant_argument(plant_file),
         {"--measure", &measure_all, "Time every program, even where scan_cost is given"},
         {"--changes", &list_changes,
-         "Warn of each line of the files that meant something else in 0.5.0, 0.6.0 or 0.7.0"},
+         "Warn of each line of the files that meant something else in a release from 0.5.0 to "
+         "0.8.0"},
     },
     run,
 });

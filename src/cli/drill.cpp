@@ -56,7 +56,7 @@ int run_up() {
 plant::Plant load_for_drill() {
   return plant::load_text(plant_file, plant::read_text(plant_file), plant::every_controller,
                           plant::resolve_by_system,
-                          options.upgrade_from.empty() ? kNewestLevel : Level::k0_7);
+                          options.upgrade_from.empty() ? kNewestLevel : kPreviousLevel);
 }
 
 int run_part(const os::Descriptor& stop) {

@@ -27,11 +27,10 @@ void print_machines(const plant::Plant& plant, const client::PlantStatus& status
       row.emplace_back(name_of(report->level));
     }
   }
-  const std::set<std::string> others = deploy::fields_of_unknown_release(plant);
-  for (const plant::Field& field : plant.fields) {
-    if (!deploy::has_couplers(plant, field)) continue;
+  for (const auto& [name, level] : deploy::levels_of_fields(plant)) {
     rows.push_back(
-        {field.name, "field", others.contains(field.name) ? "earlier, or not seen" : VPLC_VERSION});
+        {name, "field",
+         level == Level::k0_7 ? "earlier, or not seen" : fmt::format("{}.0", name_of(level))});
   }
   print_table(rows);
   for (const std::string& refusal : status.refusals) fmt::print("{}\n", refusal);
@@ -60,26 +59,45 @@ std::string step_for(const std::string& host, std::size_t hosts, bool is_committ
                      host);
 }
 
-std::string next_step(const deploy::UpgradeProgress& progress, std::size_t hosts, bool is_committed,
-                      Level rules) {
-  if (!progress.old_hosts.empty()) return step_for(progress.old_hosts.front(), hosts, is_committed);
+/// By their rules, the controllers whose programs lack the newest. `revision` may be none.
+using OldRules = std::map<Level, std::vector<std::string>>;
+
+OldRules old_rules_in(const deploy::Revision& revision) {
+  OldRules old;
+  for (const auto& [name, sources] : revision.controllers) {
+    if (sources.dialect.rules < kNewestLevel) old[sources.dialect.rules].push_back(name);
+  }
+  return old;
+}
+
+std::string next_step(const deploy::UpgradeProgress& progress, std::size_t hosts, Level level,
+                      const OldRules& old_rules) {
+  const bool is_committed = level == kNewestLevel;
+  if (!progress.old_hosts.empty()) {
+    if (level >= kPreviousLevel && (is_committed || !old_rules.contains(Level::k0_7)))
+      return step_for(progress.old_hosts.front(), hosts, is_committed);
+    return fmt::format(
+        "with release {0}.0 on every host and here, give `vplc upgrade {1} --commit` "
+        "and `vplc deploy {1}`. Only then install " VPLC_VERSION,
+        name_of(kPreviousLevel), plant_file);
+  }
   if (!progress.silent_hosts.empty()) return "start " + progress.silent_hosts.front();
   if (!is_committed) {
     return fmt::format("`vplc upgrade {} --commit`. After that there is no way back", plant_file);
   }
   if (!progress.is_switched()) return "wait, and look again";
-  if (rules == kNewestLevel) return "none";
-  return fmt::format("none is needed. Programs keep the rules of {} until the next deploy",
-                     name_of(rules));
+  if (old_rules.empty()) return "none";
+  return fmt::format("`vplc deploy {}`, which gives the programs this release's fixes", plant_file);
 }
 
 int show() {
   const Survey survey = survey_plant(plant_file, plant::Access::read_only);
   const plant::Plant& plant = survey.session->plant;
-  const bool is_deployed = deploy::newest_known(plant, deploy::Share{}).number > 0 ||
-                           std::ranges::any_of(survey.status.hosts, [](const auto& report) {
-                             return report && report->revision > 0;
-                           });
+  const deploy::Revision newest = deploy::newest_known(plant);
+  const bool is_deployed =
+      newest.number > 0 || std::ranges::any_of(survey.status.hosts, [](const auto& report) {
+        return report && report->revision > 0;
+      });
   const Level level =
       is_deployed
           ? std::max(plant.level, deploy::level_of_hosts(survey.status).value_or(plant.level))
@@ -97,8 +115,12 @@ int show() {
         "warning: {}. Until that is deployed, the ring can start on values that no scan had\n",
         ring);
   }
-  fmt::print("Next step: {}.\n", next_step(progress, plant.hosts.size(), is_committed,
-                                           is_deployed ? plant.rules : level));
+  const OldRules old_rules = old_rules_in(newest);
+  for (const auto& [rules, names] : is_committed ? old_rules : OldRules()) {
+    fmt::print("These controllers still have the rules of {}, and lack the fixes to programs: {}\n",
+               name_of(rules), fmt::join(names, ", "));
+  }
+  fmt::print("Next step: {}.\n", next_step(progress, plant.hosts.size(), level, old_rules));
   survey.require_no_doubt();
   return kDone;
 }

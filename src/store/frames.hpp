@@ -20,6 +20,11 @@ constexpr std::uint32_t format_at(Level level) {
   return 4 + static_cast<std::uint32_t>(level);
 }
 
+constexpr Level level_of_format(std::uint32_t version) {
+  return version < format_at(Level::k0_7) ? Level::k0_7
+                                          : static_cast<Level>(version - format_at(Level::k0_7));
+}
+
 inline constexpr std::uint32_t kFormatVersion = format_at(kNewestLevel);
 /// Its frames are the same, and its records are still understood.
 inline constexpr std::uint32_t kOldestFormatVersion = 1;

@@ -269,7 +269,7 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
     return;
   }
   version_ = found.version;
-  if (version_ == kFormatVersion) found_level_ = kNewestLevel;
+  found_level_ = level_of_format(version_);
   // A host that had nothing to go by may have guessed it.
   if (!moves().empty()) level_ = found_level_;
   condition_ = sensible ? found.condition : Condition::damaged;
@@ -382,7 +382,7 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
                     Duration saved_at, std::string_view layout, ByteView image,
                     const replica::Ledger& ledger, const std::vector<Region>* parts) {
   // The host may have missed the revision of the commit.
-  if (ledger.level == kNewestLevel) raise_level(kNewestLevel);
+  raise_level(ledger.level);
   saved_at = std::clamp(saved_at, -kLatestTime, kLatestTime);
   Entry& entry = entry_of(controller, checkpoint.birth, ledger.pedigree);
   entry.on_disk.checkpoint = checkpoint;

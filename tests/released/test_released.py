@@ -28,7 +28,6 @@ class Release010(ReleaseCase):
     stored = HERE / "0.1.0"
     newest_edition = 2
     has_indexes = False
-    answer_to_a_commit = "no way back"
 
     def take(self, name: str, place: str) -> None:
         shutil.copytree(self.stored / name, self.folder / place)
@@ -82,7 +81,7 @@ class Release010(ReleaseCase):
         self.take("revisions", "revisions")
         plant = self.up()
         answer = self.run_vplc("upgrade", self.plant, "--commit").stdout
-        self.assertIn(self.answer_to_a_commit, answer)
+        self.assertIn("no way back", answer)
         self.expect(Starts="2", Edition=str(self.newest_edition))
         self.assertEqual(self.interrupt(plant), 0)
         plant = self.up()
@@ -210,4 +209,3 @@ class Release070(Release060):
 
 class Release080(Release070):
     stored = HERE / "0.8.0"
-    answer_to_a_commit = "at level 0.8 already"

@@ -57,5 +57,5 @@ class TwoReleases(PlantCase):
     def commit(self) -> str:
         said = self.upgrade("--commit")
         self.assertIn("no way back", said)
-        self.assertIn("The plant is at level 0.8", self.upgrade())
+        self.assertIn("The plant is at level 0.9", self.upgrade())
         return said

@@ -81,7 +81,7 @@ class FromFiles(LineCase):
         self.roll(VPLC, "host1")
         self.replace_disk("host2", VPLC)
         self.wait_until_whole()
-        self.assertRegex(self.upgrade(), r"host2 +host +0.8.0 +0.7\nhost3 +host +0.7.0")
+        self.assertRegex(self.upgrade(), r"host2 +host +0.9.0 +0.8\nhost3 +host +0.8.0")
         self.roll(VPLC, "host3")
         # What the hosts run counts, and not what the file has by now.
         (self.folder / "line.st").write_text("PROGRAM Other END_PROGRAM")
@@ -181,15 +181,15 @@ class Deployed(LineCase):
         # The release's rollback has left the folder as it was, and so ahead of the plant.
         self.run_vplc("deploy", self.plant, "--overwrite")
         self.assertEqual(self.read("line", "Edition"), 3)
-        self.assertIn("rules of 0.7", self.run_vplc("deploy", self.plant, "--rollback").stdout)
+        self.assertIn("rules of 0.8", self.run_vplc("deploy", self.plant, "--rollback").stdout)
         self.assertEqual(self.edition(), program)
-        self.assertIn("The plant is at level 0.8", self.upgrade())
+        self.assertIn("The plant is at level 0.9", self.upgrade())
         self.expect(starts=1, edition=2)
 
     def test_a_hold_keeps_the_level_and_the_rules(self):
         program = self.edition()
         self.roll(VPLC, *HOSTS)
-        for starts, level in ((2, "0.7"), (3, "0.8")):
+        for starts, level in ((2, "0.8"), (3, "0.9")):
             self.end(*HOSTS)
             self.run_vplc("stop", self.plant, "line", statuses=(1, 3))
             for host in HOSTS:
@@ -214,7 +214,7 @@ class Deployed(LineCase):
             self.assertIn("this command is of another release", said)
             self.end("host3")
             said = self.run_vplc("host", self.plant, "host3", statuses=(1,)).stderr
-            self.assertIn("written in format 5", said)
+            self.assertIn("written in format 6", said)
 
         shutil.rmtree(self.folder / "data" / "host3")
         self.launch(RELEASED, "host3")
@@ -242,51 +242,36 @@ class Deployed(LineCase):
             self.launch(RELEASED if host == "host1" else VPLC, host)
         self.wait_for_hosts()
         said = self.run_vplc("resume", self.plant, "line", statuses=(1,)).stderr
-        self.assertIn("host1 runs vplc 0.7.0, though the upgrade is committed", said)
+        self.assertIn("host1 runs vplc 0.8.0, though the upgrade is committed", said)
         self.end("host1")
         self.launch(VPLC, "host1")
         self.wait_for(lambda: self.try_vplc("resume", self.plant, "line").returncode == 0,
                       "the resume")
 
 
-class NewDemands(LineCase):
-    """It has a ring of links, which the newest rules refuse."""
-
-    LINKS = "".join(f'[[link]]\nfrom = "{one}.Sent"\nto = "{other}.Heard"\nwatchdog = "20s"\n'
-                    for one, other in (("left", "right"), ("right", "left")))
-
-    def prepare(self):
-        (self.folder / "half.st").write_text(
-            "PROGRAM Half VAR Sent, Heard : DINT; END_VAR Sent := Heard + 1; END_PROGRAM")
-        halves = "".join(f'[[controller]]\nname = "{name}"\nprogram = "half.st"\nperiod = "100ms"\n'
-                         for name in ("left", "right"))
-        self.rewrite_plant(self.plant.read_text() + halves + self.LINKS)
-        self.controllers += ["left", "right"]
-        self.run_vplc("check", self.plant)
-
-    def test_they_and_new_keys_begin_with_the_first_deploy_after_the_commit(self):
+class OldField(LineCase):
+    def test_it_follows_deploys_after_the_commit_and_can_start_again(self):
+        with with_release():
+            self.deploy(2)
         self.roll(VPLC, *HOSTS)
-        self.assertIn("warning: these links form a ring", self.upgrade())
-        self.run_vplc("backup", self.plant, "--all", self.folder / "backup")
-        old = self.plant.read_text()
-        with_new_key = old.replace('program = "half.st"', 'program = "half.st"\ntool = "codesys"')
-        self.rewrite_plant(with_new_key + 'substitute = 0\n')
-        said = self.run_vplc("deploy", self.plant, statuses=(2,)).stderr
-        self.assertIn("`tool` needs level 0.8", said)
-
-        self.rewrite_plant(old)
         self.commit()
-        self.assertIn("form a ring", self.run_vplc("deploy", self.plant, statuses=(2,)).stderr)
-        self.end("host1")
-        self.launch(VPLC, "host1")
-        self.wait_until_whole()
-        self.run_vplc("backup", self.plant, "--all", self.folder / "later")
-
-        self.rewrite_plant(with_new_key + 'substitute = 0\n')
-        said = self.run_vplc("deploy", self.plant).stderr
-        self.assertIn("a field of release 0.7.0 cannot read this description", said)
+        self.assertRegex(self.upgrade(), r"(?s)\nfield +field +0.8.0.*rules of 0.8.*: line\n")
+        self.rewrite_plant(self.plant.read_text().replace('["2/2"]', '["2/2", "1/1"]')
+                           .replace('"100ms"', '"50ms"'))
+        self.assertNotIn("warning", self.run_vplc("deploy", self.plant).stderr)
         self.assertIn("Next step: none.", self.upgrade())
-        self.expect(starts=1)
+        self.wait_for_both_couplers()
+        self.end("field")
+        self.launch(RELEASED, "field", "field")
+        self.wait_for_both_couplers()
+        self.expect(starts=1, edition=2)
+
+    def wait_for_both_couplers(self):
+        def answers():
+            done = self.try_vplc("coupler", self.plant, "line", "1")
+            return done.returncode == 0 and "running" in done.stdout
+
+        self.wait_for(answers, "the added coupler")
 
 
 class Drill(TwoReleases):

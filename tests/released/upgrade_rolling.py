@@ -112,9 +112,9 @@ class RollingUpgrade(TwoReleases, AdapterLine):
         self.roll(RELEASED, "host2", "host1")
         self.roll(VPLC, *HOSTS)
         self.commit()
-        self.assertRegex(self.upgrade(), r"(?m)^field +field +earlier")
+        self.assertRegex(self.upgrade(), r"(?m)^field +field +0.8.0")
         self.kill_and_restart("host1", VPLC)
-        self.assertIn("rules of 0.8", self.deploy(3))
+        self.assertIn("rules of 0.9", self.deploy(3))
         self.kill_and_restart("host2", VPLC)
         self.wait_for_scans()
 

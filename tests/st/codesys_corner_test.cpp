@@ -36,7 +36,7 @@ void expect_corners(std::string variables, const std::vector<Corner>& corners,
   Machine present(program_of(variables, body) + units, codesys());
   Machine earlier(program_of(variables, body) + units, codesys(Level::k0_7));
   ASSERT_EQ(present.scan() + earlier.scan(), "");
-  EXPECT_THAT(earlier.program().changes(), Not(Contains(EndsWith(std::string(kNewRule)))));
+  EXPECT_THAT(earlier.program().changes(), Not(Contains(EndsWith(mark_of_rule(Level::k0_8)))));
   for (std::size_t at = 0; at < corners.size(); ++at) {
     const auto& [type, expression, value, earlier_value] = corners[at];
     SCOPED_TRACE(expression);
@@ -45,7 +45,7 @@ void expect_corners(std::string variables, const std::vector<Corner>& corners,
     if (value == earlier_value) continue;
     EXPECT_THAT(present.program().changes(),
                 Contains(testing::AllOf(HasSubstr(fmt::format("main.st:{}:", at + 2)),
-                                        EndsWith(std::string(kNewRule)))));
+                                        EndsWith(mark_of_rule(Level::k0_8)))));
   }
 }
 

@@ -241,9 +241,9 @@ TEST_F(LogTest, ALevelCountsOnlyOnceAControllerHasRunThere) {
 }
 
 TEST_F(LogTest, RefusesAnotherVersion) {
-  disk_.file = preamble(6);
+  disk_.file = preamble(7);
   EXPECT_THAT([&] { return Log(disk_); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 6")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 7")));
 }
 
 using FolderDiskTest = plant::Scratch;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <utility>
 
 #include "deploy/archive/watch.hpp"
@@ -11,9 +12,10 @@ namespace vplc::deploy {
 namespace {
 
 constexpr Duration kLookEvery = std::chrono::seconds(1);
+constexpr std::array kShownLevels{Level::k0_8, Level::k0_9};
 
-std::string sign_of_release(std::string_view field) {
-  return fmt::format("field {} runs release " VPLC_VERSION, field);
+std::string sign_of_release(std::string_view field, Level level) {
+  return fmt::format("field {} runs release {}.0", field, name_of(level));
 }
 
 }  // namespace
@@ -24,22 +26,25 @@ bool has_couplers(const plant::Plant& plant, const plant::Field& field) {
   });
 }
 
-std::set<std::string> fields_of_unknown_release(const plant::Plant& plant) {
-  std::set<std::string> names;
+std::map<std::string, Level> levels_of_fields(const plant::Plant& plant) {
+  std::map<std::string, Level> levels;
   Signs signs;
   for (const plant::Field& field : plant.fields) {
     if (!has_couplers(plant, field)) continue;
-    names.insert(field.name);
-    signs.insert(sign_of_release(field.name));
+    levels[field.name] = Level::k0_7;
+    for (const Level level : kShownLevels) signs.insert(sign_of_release(field.name, level));
   }
   try {
     signs = shown_of(plant, signs);
   } catch (const std::runtime_error&) {
-    return names;
+    return levels;
   }
-  std::erase_if(names,
-                [&](const std::string& name) { return signs.contains(sign_of_release(name)); });
-  return names;
+  for (auto& [name, shown] : levels) {
+    for (const Level level : kShownLevels) {
+      if (signs.contains(sign_of_release(name, level))) shown = level;
+    }
+  }
+  return levels;
 }
 
 std::string sign_of_progress(std::string_view field, const Revision& revision,
@@ -60,7 +65,7 @@ FieldSigns::FieldSigns(const plant::Plant& plant, std::string field, bool answer
   showing_ = show_signs(local_, sign, [this, sign] {
     const std::scoped_lock lock(mutex_);
     Signs signs = progress_;
-    signs.insert(sign_of_release(field_));
+    signs.insert(sign_of_release(field_, kNewestLevel));
     if (driven_) signs.insert(sign);
     return signs;
   });

@@ -17,8 +17,9 @@ std::string sign_of_progress(std::string_view field, const Revision& revision,
 
 /// Whether the field has work to do. Every plant has one by name.
 bool has_couplers(const plant::Plant& plant, const plant::Field& field);
-/// Those with couplers that do not show this release. They run another, or are not seen at all.
-std::set<std::string> fields_of_unknown_release(const plant::Plant& plant);
+/// By the name of each that has couplers, the newest level of the release that it shows. That is
+/// Level::k0_7 for one that shows none: it runs 0.7.0, or is not seen at all.
+std::map<std::string, Level> levels_of_fields(const plant::Plant& plant);
 
 /// Only the constructor and `follow` wait for etcd, and only if that `answers`.
 class FieldSigns {

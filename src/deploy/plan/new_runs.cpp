@@ -26,9 +26,9 @@ std::optional<std::string> SettingsObstacles::of_couplers(const plant::Controlle
                        next.stop_on_standby_loss != old.stop_on_standby_loss ||
                        changes_a_coupler(old.io, next.io);
   if (!changes || old.io.segments.empty()) return std::nullopt;
-  if (!unknown_fields_) unknown_fields_ = fields_of_unknown_release(before_);
+  if (!field_levels_) field_levels_ = levels_of_fields(before_);
   const std::string& field = before_.fields[old.field].name;
-  if (!unknown_fields_->contains(field)) return std::nullopt;
+  if (field_levels_->at(field) >= Level::k0_8) return std::nullopt;
   if (is_earlier_field(before_, field)) {
     return fmt::format(
         "the field '{0}' runs an earlier release, which would trip the couplers of {1} for their "

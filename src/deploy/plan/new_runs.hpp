@@ -24,7 +24,7 @@ class SettingsObstacles {
 
  private:
   const plant::Plant& before_;
-  std::optional<std::set<std::string>> unknown_fields_;
+  std::optional<std::map<std::string, Level>> field_levels_;
 };
 
 /// Those that are stopped, faulted or lost, or that no host is seen to run.

@@ -71,11 +71,15 @@ std::string describe_rules(const st::Program& from, const st::Program& to) {
     return fmt::format("  the same program, now under the rules of {}\n", name_of(after));
   std::string text = fmt::format("  compiled by the rules of {}, and no longer by those of {}\n",
                                  name_of(after), name_of(before));
-  for (std::string_view line : (after > before ? to : from).changes()) {
-    if (!line.ends_with(st::kNewRule)) continue;
-    line.remove_suffix(st::kNewRule.size());
-    line.remove_prefix(line.rfind('/', line.find(": ")) + 1);
-    text += fmt::format("  > {}{}\n", after > before ? "" : "undone at ", line);
+  for (const Level since : {Level::k0_8, Level::k0_9}) {
+    if ((before >= since) == (after >= since)) continue;
+    const std::string mark = st::mark_of_rule(since);
+    for (std::string_view line : (after > before ? to : from).changes()) {
+      if (!line.ends_with(mark)) continue;
+      line.remove_suffix(mark.size());
+      line.remove_prefix(line.rfind('/', line.find(": ")) + 1);
+      text += fmt::format("  > {}{}\n", after > before ? "" : "undone at ", line);
+    }
   }
   return text;
 }

@@ -98,11 +98,14 @@ plant::Plant read_by_any_rules(const std::filesystem::path& file, std::string_vi
                                const plant::Wanted& wanted) try {
   return plant::load_text(file, text, wanted);
 } catch (const InputError& by_newest) {
-  try {
-    return plant::load_text(file, text, wanted, plant::resolve_by_system, Level::k0_7);
-  } catch (const InputError&) {
-    throw InputError(by_newest.what());
+  for (const Level rules : {Level::k0_8, Level::k0_7}) {
+    try {
+      return plant::load_text(file, text, wanted, plant::resolve_by_system, rules);
+    } catch (const InputError&) {
+      continue;
+    }
   }
+  throw InputError(by_newest.what());
 }
 
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,

@@ -60,14 +60,21 @@ auto or_damaged(const auto& decode) {
   }
 }
 
-/// The first level is left unsaid, so that all is as release 0.7.0 stored it.
+/// A field goes on running through an upgrade, and refuses a revision that names a level which its
+/// release lacks. So each level from 0.9 on has a key of its own, which an earlier field skips.
+std::string key_since(Level level, const char* key) {
+  return fmt::format("{}_{}", key, name_of(level));
+}
+
 void put_level(Json& json, const char* key, Level level) {
-  if (level != Level::k0_7) json[key] = level;
+  if (level >= Level::k0_8) json[key] = Level::k0_8;
+  if (level >= Level::k0_9) json[key_since(Level::k0_9, key)] = true;
 }
 
 Level level_in(const Json& json, const char* key) {
+  if (json.contains(key_since(Level::k0_9, key))) return Level::k0_9;
   const auto number = json.value(key, std::uint64_t{0});
-  if (number > static_cast<std::uint64_t>(kNewestLevel))
+  if (number > static_cast<std::uint64_t>(Level::k0_8))
     throw std::runtime_error("it needs a later release of vplc");
   return static_cast<Level>(number);
 }

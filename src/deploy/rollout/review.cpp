@@ -116,16 +116,23 @@ std::string describe_new_meanings(const Proposal& proposal) {
 }
 
 /// A field reads the whole description, and refuses any key that its release lacks.
-void warn_of_earlier_fields(const Proposal& proposal) try {
-  if (proposal.wanted.rules == Level::k0_7 || proposal.options.stopped) return;
-  if (fields_of_unknown_release(proposal.before).empty()) return;
-  read_beside(proposal.own.plant, proposal.wanted.description, plant::seated_on({}), Level::k0_7);
-} catch (const InputError&) {
-  fmt::print(stderr,
-             "warning: a field of release 0.7.0 cannot read this description, so it would keep "
-             "its couplers as they are, and not start again until it is upgraded. These are not "
-             "seen to run a later one: {}\n",
-             fmt::join(fields_of_unknown_release(proposal.before), ", "));
+void warn_of_earlier_fields(const Proposal& proposal) {
+  if (proposal.options.stopped) return;
+  std::map<Level, std::vector<std::string>> fields;
+  for (const auto& [name, level] : levels_of_fields(proposal.before)) {
+    if (level < proposal.wanted.rules) fields[level].push_back(name);
+  }
+  for (const auto& [level, names] : fields) {
+    try {
+      read_beside(proposal.own.plant, proposal.wanted.description, plant::seated_on({}), level);
+    } catch (const InputError&) {
+      fmt::print(stderr,
+                 "warning: a field of release {}.0 cannot read this description, so it would keep "
+                 "its couplers as they are, and not start again until it is upgraded. These are "
+                 "not seen to run a later one: {}\n",
+                 name_of(level), fmt::join(names, ", "));
+    }
+  }
 }
 
 /// One that stands still has been given a new run instead.

@@ -26,8 +26,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxKeyFileBytes = 8U << 20;
-/// How the id of a plant begins whose keys were made at level 0.8. The rest is random.
-constexpr std::string_view kIdMark = "76706c6308";
+
+/// How the id of a plant begins whose keys were made at that level, from 0.8. The rest is random.
+std::string id_mark(Level level) {
+  return "76706c63" + std::string(level == Level::k0_8 ? "08" : "09");
+}
 
 fs::path token_file(const Plant& plant, Access access) {
   return plant.keys_folder / (access == Access::operate ? "operate.token" : "read.token");
@@ -195,8 +198,9 @@ void create_keys(const Plant& plant) {
   }
   // Beside keys that exist, each machine would make an id of its own.
   if (!has_host_key(plant) && !has_token(plant, Access::operate))
-    create_if_missing(id_file(plant),
-                      [] { return make_key().replace(0, kIdMark.size(), kIdMark); });
+    create_if_missing(id_file(plant), [mark = id_mark(kNewestLevel)] {
+      return make_key().replace(0, mark.size(), mark);
+    });
   create_if_missing(host_key_file(plant.keys_folder));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
@@ -251,8 +255,12 @@ std::string read_plant_id(const Plant& plant) {
 }
 
 Level level_of_keys(const Plant& plant) {
-  const bool is_new = !has_token(plant, Access::operate) && !has_host_key(plant);
-  return is_new || read_plant_id(plant).starts_with(kIdMark) ? Level::k0_8 : Level::k0_7;
+  if (!has_token(plant, Access::operate) && !has_host_key(plant)) return kNewestLevel;
+  const std::string id = read_plant_id(plant);
+  for (const Level level : {Level::k0_8, Level::k0_9}) {
+    if (id.starts_with(id_mark(level))) return level;
+  }
+  return Level::k0_7;
 }
 
 Key read_host_key(const Plant& plant) {

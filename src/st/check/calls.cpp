@@ -476,7 +476,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
       (!is_constant || dialect_.rules >= Level::k0_8) && may_be_crossed(checked)) {
     const char* const change =
         "if MN is above MX, this now gives MN for any IN up to MN, as in OpenPLC 3";
-    is_constant ? diagnostics_.note_new_rule(position, change)
+    is_constant ? diagnostics_.note_new_rule(Level::k0_8, position, change)
                 : diagnostics_.note_new_change(position, change);
     for (Expression& operand : checked.operands) {
       if (!operand.is_constant()) first.push_back(hold(operand));

@@ -230,7 +230,7 @@ Expression CodesysCorners::past_midnight(Expression value) {
 }
 
 void CodesysCorners::note(std::string_view change) {
-  diagnostics_.note_new_rule(position_, fmt::format("{}, as in CODESYS", change));
+  diagnostics_.note_new_rule(Level::k0_8, position_, fmt::format("{}, as in CODESYS", change));
 }
 
 }  // namespace vplc::st

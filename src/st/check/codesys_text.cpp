@@ -58,7 +58,7 @@ Expression Checker::with_tail(Expression value, const syntax::Expression& source
   std::string& text = value.value.bytes;
   if (!whole.starts_with(text) || whole.find_first_not_of('\0', text.size()) == std::string::npos)
     return value;
-  diagnostics_.note_new_rule(source.position,
+  diagnostics_.note_new_rule(Level::k0_8, source.position,
                              "this now also copies what follows its zero, as in CODESYS");
   text = std::move(whole);
   return value;
@@ -94,7 +94,7 @@ void Checker::note_text_use(const Expression& value, const Type& receiver) {
 
 void Checker::require_strings() {
   if (module_.copies_whole_strings && text_uses_.copy) {
-    diagnostics_.note_new_rule(*text_uses_.copy,
+    diagnostics_.note_new_rule(Level::k0_8, *text_uses_.copy,
                                "each copy of a string now includes what follows its zero, as in "
                                "CODESYS");
   }

@@ -230,7 +230,7 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
       Expression time = literal(source);
       const Integer rest = time.value.integer % time.type->unit;
       if (rest != 0 && time.type->is(Kind::time_of_day) && has_codesys_corners(source.position)) {
-        diagnostics_.note_new_rule(source.position,
+        diagnostics_.note_new_rule(Level::k0_8, source.position,
                                    "this now has whole milliseconds, as in CODESYS");
         time.value.integer -= rest;
       }
@@ -623,7 +623,7 @@ Expression Checker::index(const syntax::Expression& source) {
     }
     array = make_node(Op::index, *element, source.position, std::move(operands));
     if (beyond != 0 && !known)
-      diagnostics_.note_new_rule(source.position,
+      diagnostics_.note_new_rule(Level::k0_8, source.position,
                                  "this may now reach a full string's closing zero");
     array.value.integer = beyond;
     array.can_fault |= !known;

@@ -298,7 +298,8 @@ bool Checker::is_never_called(const Pou& block, const Member& member) {
                         ? "as in CODESYS, this is not called unless its block has the attribute "
                           "'call_after_init' too"
                         : "as in CODESYS, the FB_init of a PROGRAM is never called");
-  diagnostics_.note_new_rule(method.name.position, "this is no longer called, as in CODESYS");
+  diagnostics_.note_new_rule(Level::k0_8, method.name.position,
+                             "this is no longer called, as in CODESYS");
   return true;
 }
 

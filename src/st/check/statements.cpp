@@ -238,7 +238,8 @@ void Checker::check_for_limit(Statement& loop) {
   }
   if (loop.returns || has_exit(loop.body)) {
     diagnostics_.note_new_rule(
-        loop.position, "at the limit of its type, this counter now goes round, as in CODESYS");
+        Level::k0_8, loop.position,
+        "at the limit of its type, this counter now goes round, as in CODESYS");
     loop.goes_round = loop.rereads_limits = true;
   } else if (has_constant_end && !loop.assigns_counter) {
     fail(loop.position,

@@ -43,7 +43,8 @@ std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
             true};
       }
       excerpts.push_back(read_codesys_tasks(source.text, file));
-      diagnostics.note_new_rule({file}, "the tasks here now decide what runs, and how often");
+      diagnostics.note_new_rule(Level::k0_8, {file},
+                                "the tasks here now decide what runs, and how often");
     });
     return excerpts;
   }

@@ -171,14 +171,19 @@ void Diagnostics::note_new_change(Position position, std::string_view message) {
   new_changes_.try_emplace(position, fmt::format("{}{}", message, kNewChange));
 }
 
-void Diagnostics::note_new_rule(Position position, std::string_view message) {
-  new_rules_.try_emplace(position, fmt::format("{}{}", message, kNewRule));
+std::string mark_of_rule(Level since) {
+  return fmt::format(" (since {}.0)", name_of(since));
+}
+
+void Diagnostics::note_new_rule(Level since, Position position, std::string_view message) {
+  new_rules_[since].try_emplace(position, fmt::format("{}{}", message, mark_of_rule(since)));
 }
 
 std::vector<std::string> Diagnostics::changes() const {
   std::vector<std::string> lines = lines_of(changes_);
   std::ranges::move(lines_of(new_changes_), std::back_inserter(lines));
-  std::ranges::move(lines_of(new_rules_), std::back_inserter(lines));
+  for (const auto& [since, notes] : new_rules_)
+    std::ranges::move(lines_of(notes), std::back_inserter(lines));
   return lines;
 }
 

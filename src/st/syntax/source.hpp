@@ -14,6 +14,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "base/level.hpp"
 #include "st/syntax/warning.hpp"
 
 namespace vplc::st {
@@ -94,8 +95,8 @@ struct Mark {
 
 /// Ends each line of Diagnostics::changes that concerns programs of the last release too.
 inline constexpr std::string_view kNewChange = " (since 0.7.0)";
-/// Ends each that the rules of 0.7 give another meaning than those of 0.8.
-inline constexpr std::string_view kNewRule = " (since 0.8.0)";
+/// Ends each that the rules before `since` give another meaning.
+std::string mark_of_rule(Level since);
 
 class Findings;
 
@@ -171,8 +172,8 @@ class Diagnostics {
   }
   /// The same, if release 0.6.0 did too.
   void note_new_change(Position position, std::string_view message);
-  /// Notes a place that the rules of 0.7 give another meaning.
-  void note_new_rule(Position position, std::string_view message);
+  /// Notes a place that the rules before `since` give another meaning.
+  void note_new_rule(Level since, Position position, std::string_view message);
   [[nodiscard]] std::vector<std::string> changes() const;
   /// Notes a place that may give other values than in its own tool.
   void note_unconfirmed(Position position, const std::string& message) {
@@ -200,7 +201,7 @@ class Diagnostics {
   std::vector<std::string> unwired_;
   std::map<Position, std::string> changes_;
   std::map<Position, std::string> new_changes_;
-  std::map<Position, std::string> new_rules_;
+  std::map<Level, std::map<Position, std::string>> new_rules_;
   std::map<Position, std::string> unconfirmed_;
   /// Where each name of a library is used, and where each message of what is not supported applies.
   std::map<std::string, std::set<Position>> from_libraries_;

@@ -327,7 +327,7 @@ class Reader {
     begin(configuration);
     add(configuration, "CONFIGURATION {}", name);
     if (name == syntax::kTaskFiles) {
-      diagnostics_.note_new_rule(xml_.position(configuration),
+      diagnostics_.note_new_rule(Level::k0_8, xml_.position(configuration),
                                  "the tasks here now decide what runs, and how often");
     }
     for (const Node resource : configuration.children("resource")) {
