@@ -186,6 +186,17 @@ class Deployed(LineCase):
         self.assertIn("The plant is at level 0.9", self.upgrade())
         self.expect(starts=1, edition=2)
 
+    def test_a_pull_keeps_an_edit_after_a_deploy_by_the_release(self):
+        self.deploy(3)
+        text = (self.folder / "line.st").read_text()
+        with with_release():
+            self.deploy(4)
+        (self.folder / "line.st").write_text(text)
+        self.run_vplc("pull", self.plant)
+        self.assertEqual((self.folder / "line.st").read_text(), text)
+        self.run_vplc("deploy", self.plant)
+        self.assertEqual(self.read("line", "Edition"), 3)
+
     def test_a_hold_keeps_the_level_and_the_rules(self):
         program = self.edition()
         self.roll(VPLC, *HOSTS)
@@ -220,7 +231,7 @@ class Deployed(LineCase):
         self.launch(RELEASED, "host3")
         for host, alarm in (("host3", "of a later release"), ("host1", "takes no copy")):
             self.wait_for(lambda: alarm in str(self.status()["hosts"][host]), "the alarm")
-        self.assertRegex(self.upgrade(), "host3 runs an earlier release.*\nNext step: install")
+        self.assertRegex(self.upgrade(), "(?s)host3 runs an earlier release.*\nNext step: install")
         cycle = self.status_of("line")["cycle"]
         self.wait_for(lambda: self.status_of("line")["cycle"] > cycle + 30, "time to take a copy")
         self.assertEqual(len(self.status_of("line")["standbys"]), 1)
@@ -267,11 +278,10 @@ class OldField(LineCase):
         self.expect(starts=1, edition=2)
 
     def wait_for_both_couplers(self):
-        def answers():
-            done = self.try_vplc("coupler", self.plant, "line", "1")
-            return done.returncode == 0 and "running" in done.stdout
-
-        self.wait_for(answers, "the added coupler")
+        switch_on = ("coupler", self.plant, "line", "c1", "on")
+        self.wait_for(lambda: self.try_vplc(*switch_on).returncode == 0,
+                      "the field to have the added coupler")
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
 
 
 class Drill(TwoReleases):

@@ -28,8 +28,9 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxKeyFileBytes = 8U << 20;
 
 /// How the id of a plant begins whose keys were made at that level, from 0.8. The rest is random.
+/// Each mark begins with the one before, so an earlier release takes it for its own.
 std::string id_mark(Level level) {
-  return "76706c63" + std::string(level == Level::k0_8 ? "08" : "09");
+  return level == Level::k0_8 ? "76706c6308" : "76706c630876706c6309";
 }
 
 fs::path token_file(const Plant& plant, Access access) {
@@ -257,7 +258,7 @@ std::string read_plant_id(const Plant& plant) {
 Level level_of_keys(const Plant& plant) {
   if (!has_token(plant, Access::operate) && !has_host_key(plant)) return kNewestLevel;
   const std::string id = read_plant_id(plant);
-  for (const Level level : {Level::k0_8, Level::k0_9}) {
+  for (const Level level : {Level::k0_9, Level::k0_8}) {
     if (id.starts_with(id_mark(level))) return level;
   }
   return Level::k0_7;
