@@ -824,3 +824,11 @@ A model that wrote none of these changes read each removed line of `tests/` from
 After that reading, `TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop` got back both things that it had lost.
 
 A model tester read the change of `CutFromStations` that came with its fix. It is stricter on trips. Its limit of a gap is the same, but that expected failure now needs only one drill of eight.
+
+## 0.9.0
+
+| Change | Why |
+|---|---|
+| The upgrade's cases and `tests/sim/level_test.cpp` go from 0.8 to 0.9. `NewDemands`, which needed a ring that only 0.7.0 takes, gave way to `OldField` | A plant now rolls only from 0.8.0 |
+| `test_a_change_that_came_by_git_is_no_news` edits a line further from the change, and `Merge.AChangeThatCameByGitMayHaveAnEditBesideIt` is gone | An edit beside such a line is now a conflict, on purpose. See [certain merges](certain-merges.md) |
+| `test_the_folder_of_an_earlier_release_goes_by_the_time_of_its_last_deploy` gave way to `test_the_date_of_a_deploy_is_no_base` | Dates no longer count |

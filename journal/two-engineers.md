@@ -1,5 +1,7 @@
 # A deploy never undoes another's
 
+The comparison by edit distances and the closest revision, which this entry chose, were [replaced](certain-merges.md).
+
 ## The problem
 
 A model tester ran the daily loop with two folders and one plant. One deployed `Limit := 50` to the capper. The other had older files, edited only the tank and deployed, and the capper's limit was 101 again.

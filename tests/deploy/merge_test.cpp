@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "deploy/folder/alignment.hpp"
 #include "deploy/folder/own_keys.hpp"
 
 namespace vplc::deploy {
@@ -19,18 +20,59 @@ TEST(Merge, LeavesEditsOfOneLineToTheUser) {
   EXPECT_FALSE(merge("a\nb\n", "a\nb\nc\n", "a\nb\nd\n"));
 }
 
-TEST(Merge, AnEditDoesNotBringBackADeletedLine) {
-  EXPECT_FALSE(has_changes_of("a\nb\nc\n", "a\nc\n", "a\nB\nc\n"));
+TEST(Merge, NoEditBringsBackADeletedLine) {
   EXPECT_FALSE(merge("a\nb\nc\n", "a\nc\n", "a\nB\nc\n"));
+  EXPECT_FALSE(merge("a\nb\nc\nd\n", "a\nb\nd\n", "a\nB\nC\nd\n"));
+  EXPECT_FALSE(merge("a\nb\nc\nd\ne\n", "a\nc\nd\ne\n", "a\nc\nd\ne\nb\n"));
+  EXPECT_FALSE(merge("a\nb\nc\nd\ne\n", "a\nc\nd\ne\nB\n", "a\nc\nd\ne\n"));
 }
 
-TEST(Merge, AChangeThatCameByGitMayHaveAnEditBesideIt) {
-  EXPECT_TRUE(has_changes_of("a\nb\nc\n", "a\nB\nc\n", "a\nB\nC\n"));
-  EXPECT_FALSE(has_changes_of("a\nb\nc\n", "a\nB\nc\n", "a\nb\nC\n"));
+TEST(Merge, AChangeThatBothHaveMadeCountsOnce) {
+  EXPECT_EQ(merge("a\nb\nc\nd\n", "a\nB\nc\nd\n", "a\nB\nc\nD\n"), "a\nB\nc\nD\n");
+  EXPECT_FALSE(merge("a\nb\nc\n", "a\nB\nc\n", "a\nb\nC\n"));
 }
 
-TEST(Merge, ALineThatWasDoubledIsAChange) {
-  EXPECT_FALSE(has_changes_of("x\nb\n", "x\nx\nb\n", "x\nB\n"));
+TEST(Merge, AnEditIsNotPutIntoANewBlockThatBeginsAlike) {
+  const std::string base = "x\nif\nlow\nmotor\nend\n";
+  const std::string guarded = "x\nif guard\nlow\nmotor\nend\n";
+  EXPECT_FALSE(merge(base, "x\nif\nlow\nvalve\nend\nif\nlow\nmotor\nend\n", guarded));
+  EXPECT_EQ(merge(base, base + "if\nlow\nvalve\nend\n", guarded),
+            guarded + "if\nlow\nvalve\nend\n");
+  EXPECT_FALSE(merge("x\nb\n", "x\nx\nb\n", "x\nB\n"));
+}
+
+/// The pairs that are in every longest common row from those places on, and its length.
+using Pairs = std::map<std::size_t, std::size_t>;
+std::pair<std::size_t, Pairs> in_every_row(const Lines& from, const Lines& to, std::size_t first,
+                                           std::size_t other_first) {
+  std::pair<std::size_t, Pairs> best{0, {{from.size(), to.size()}}};
+  for (std::size_t at = first; at < from.size(); ++at) {
+    for (std::size_t other = other_first; other < to.size(); ++other) {
+      if (from[at] != to[other]) continue;
+      auto [length, pairs] = in_every_row(from, to, at + 1, other + 1);
+      pairs[at] = other;
+      if (length + 1 > best.first) best = {length + 1, pairs};
+      if (length + 1 < best.first) continue;
+      std::erase_if(best.second, [&, &row = pairs](const auto& pair) {
+        return std::ranges::find(row, pair) == row.end();
+      });
+    }
+  }
+  return best;
+}
+
+TEST(Merge, ALineIsCertainOnlyIfEveryShortestEditKeepsIt) {
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    Lines lines(random() % 8);
+    for (std::string_view& line : lines) line = std::array{"a", "b", "c", "d"}[random() % 4];
+    return lines;
+  };
+  for (int round = 0; round < 3000; ++round) {
+    const Lines from = draw();
+    const Lines to = draw();
+    ASSERT_EQ(certain_lines(from, to), in_every_row(from, to, 0, 0).second) << round;
+  }
 }
 
 TEST(Merge, KeepsTheLineEndsAndTheMarkOfOurs) {
@@ -56,12 +98,11 @@ TEST(Merge, LosesNoEditOfEitherSide) {
       for (const std::size_t side : {0, 1}) sides[side] += editor == side ? edited : old;
     }
     const auto& [theirs, ours] = sides;
-    ASSERT_EQ(has_changes_of(base, theirs, ours), theirs == base) << theirs << "--\n" << ours;
+    ASSERT_EQ(merge(base, theirs, ours) == ours, theirs == base) << theirs << "--\n" << ours;
     const std::optional<std::string> result = merge(base, theirs, ours);
     if (!result) continue;
     ++merged;
     ASSERT_EQ(*result, both);
-    ASSERT_TRUE(has_changes_of(base, theirs, both)) << theirs << "--\n" << both;
   }
   EXPECT_GT(merged, 1000);
 }

@@ -206,6 +206,23 @@ class Release060(Release050):
 class Release070(Release060):
     stored = HERE / "0.7.0"
 
+    def test_a_pull_spares_what_the_running_rules_pass_over(self) -> None:
+        self.take("deployed", "data")
+        self.take("revisions", "revisions")
+        plant = self.up()
+        application = self.folder / "Line.iecapp^"
+        application.mkdir()
+        (self.folder / "line.st").rename(application / "line.st")
+        (application / "Sort.enum").write_text("TYPE Sort : (Milk, Juice) INT; END_TYPE\n")
+        self.rewrite_plant(self.plant.read_text().replace("line.st", application.name))
+        self.run_vplc("deploy", self.plant, "--overwrite", "--accept-loss")
+        self.run_vplc("upgrade", self.plant, "--commit")
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.run_vplc("pull", self.plant)
+        self.assertTrue((application / "Sort.enum").exists())
+        self.interrupt(plant)
+
 
 class Release080(Release070):
     stored = HERE / "0.8.0"

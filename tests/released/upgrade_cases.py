@@ -288,6 +288,7 @@ class Drill(TwoReleases):
     def test_every_scan_of_a_generated_plant_is_right(self):
         report = self.drill("--duration", "2s", "--rolling-restart", "--upgrade-from", RELEASED)
         self.assertEqual(report["hosts_restarted"], 4)
+        self.assertEqual(list(self.folder.glob(".*.base")), [])
 
 
 class DeployedWithEtcd(WithEtcd, Deployed):

@@ -123,16 +123,6 @@ void require_fit_name(const plant::Plant& local) {
       former.name, archive->place()));
 }
 
-std::string time_of_last_deploy(const fs::path& file) {
-  std::error_code missing;
-  const fs::file_time_type time = fs::last_write_time(copy_of(file), missing);
-  // The clock of files may lag by a tick.
-  constexpr Duration kTick = std::chrono::milliseconds(20);
-  return missing
-             ? ""
-             : format_utc_seconds(std::chrono::file_clock::to_sys(time).time_since_epoch() + kTick);
-}
-
 void keep_deployed(const OwnDescription& own) {
   try {
     replace_file(copy_of(own.plant.file), own.text);

@@ -9,6 +9,8 @@ namespace vplc::deploy {
 struct OwnDescription {
   std::string text;
   plant::Plant plant;
+  /// A drill runs a copy of the plant, whose revisions are nothing to this folder.
+  bool is_rehearsal = false;
 };
 
 /// The file as it is, by any rules that take it. Throws InputError.
@@ -23,8 +25,6 @@ OwnDescription read_own(const std::filesystem::path& file, const plant::Wanted& 
 void require_described(const Revision& revision, const plant::Plant& local);
 
 void keep_deployed(const OwnDescription& own);
-/// When that copy was made, as a revision gives its time. Empty if there is none.
-std::string time_of_last_deploy(const std::filesystem::path& file);
 
 /// The `data` that the revision gives that host, if this machine's file gives it none. Else empty.
 std::string unheeded_data_folder(const Revision& revision, const plant::Plant& local,

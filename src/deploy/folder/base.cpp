@@ -1,8 +1,6 @@
 #include "deploy/folder/base.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -12,9 +10,6 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
-#include "base/utc.hpp"
-#include "deploy/agent/own_description.hpp"
-#include "deploy/folder/merge.hpp"
 #include "deploy/revision/ancestry.hpp"
 
 namespace vplc::deploy {
@@ -78,78 +73,65 @@ std::optional<Base> noted_base(const Past& past) {
   return read_note(note_to_read(past.local()));
 }
 
-/// Empty if its file system does not keep that.
-std::string time_of_creation(const fs::path& folder) {
-  struct statx found {};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &found) != 0 ||
-      (found.stx_mask & STATX_BTIME) == 0)
-    return "";
-  return format_utc_seconds(std::chrono::seconds(found.stx_btime.tv_sec));
-}
-
-/// Releases up to 0.7.0 noted no base, but left the time of a folder's last deploy. A folder that
-/// has made any later revision has a note. In a clone, that time is only the time of cloning.
-bool is_no_news(const Revision& revision, const plant::Plant& local) {
-  if (revision.folders || exists(note_to_read(local))) return false;
-  const std::string deployed = time_of_last_deploy(local.file);
-  const std::string created = time_of_creation(fs::absolute(local.file).parent_path());
-  return revision.time <= deployed && (created <= revision.time || deployed < created);
-}
-
-/// A file that the folder lacks does not count, since it may have only the description.
-std::size_t distance(const Snapshot& from, const Snapshot& own) {
-  std::size_t lines = 0;
-  for (const auto& [path, text] : own.files) {
-    if (text != from[path])
-      lines += deploy::distance(from[path].content.value_or(""), text.content.value_or(""));
-  }
-  return lines;
-}
-
-/// Of several that are as close, the oldest is safe: it makes news of all that the others changed.
-/// In doubt, or if the folder may be older than all, what differs may be an edit or news.
-Base closest_to(const Snapshot& own, const Past& past, bool is_in_doubt) {
-  Base base;
-  std::size_t least = SIZE_MAX;
-  bool may_be_older = false;
+/// The texts of those paths in the revisions after `base`, from the oldest. Repeats are left out.
+std::map<std::string, std::vector<Text>> later_texts(const std::set<std::string>& paths,
+                                                     const Snapshot& base, const Past& past) {
+  std::map<std::string, std::vector<Text>> texts;
   past.walk([&](const Revision& revision) {
-    Snapshot each = past.snapshot(revision);
-    const std::size_t lines = distance(each, own);
-    const bool is_same = differences(each, own).empty();
-    const bool goes_on = !is_same && !is_no_news(revision, past.local());
-    may_be_older = goes_on && lines <= least;
-    if (lines <= least) base = {std::move(each), {}, true};
-    least = std::min(least, lines);
-    return goes_on;
-  });
-  if (!is_in_doubt && !may_be_older) return base;
-  base.identity.clear();  // The news may be of any revision.
-  for (auto& [path, text] : base.files) {
-    if (own[path].exists() && own[path] != text) text = {"unknown", std::nullopt};
-  }
-  return base;
-}
-
-/// A later change that has reached the folder, as by git, is no edit of its own. Otherwise it would
-/// come back after a rollback.
-void take_in_later_changes(Base& base, const Snapshot& own, const Past& past) {
-  const std::set<std::string> edited = differences(base, own);
-  std::map<std::string, std::vector<Text>> newest_first;
-  past.walk([&](const Revision& revision) {
-    if (revision.number <= base.number) return false;
-    if (revision.number == past.newest().number) return !edited.empty();
+    if (revision.number <= base.number || paths.empty()) return false;
     const Snapshot each = past.snapshot(revision);
-    for (const std::string& path : edited) {
-      std::vector<Text>& texts = newest_first[path];
-      if (texts.empty() || texts.back() != each[path]) texts.push_back(each[path]);
+    for (const std::string& path : paths) {
+      std::vector<Text>& list = texts[path];
+      if (list.empty() || list.back() != each[path]) list.push_back(each[path]);
     }
     return true;
   });
-  for (auto& [path, texts] : newest_first) {
-    for (; !texts.empty(); texts.pop_back()) {
-      if (has_changes_of(base[path], texts.back(), own[path])) base.files[path] = texts.back();
+  for (auto& [path, list] : texts) std::ranges::reverse(list);
+  return texts;
+}
+
+/// A later change that has reached the folder, as by git, is no edit of its own, and moves that
+/// file's base. Otherwise it would come back after a rollback. If the file may or may not have a
+/// change that was since taken back, its base is unknown. Returns whether any base has moved.
+bool take_in_later_changes(Base& base, const Snapshot& own, const Past& past) {
+  std::set<std::string> edited = differences(base, own);
+  // A file that the folder lacks may be there under another name. See `maybe_renamed`.
+  const Snapshot running = past.snapshot(past.newest());
+  std::erase_if(edited, [&](const std::string& path) {
+    return !own[path].exists() && !running[path].exists() && !base.is_guessed;
+  });
+  bool has_moved = false;
+  for (const auto& [path, texts] : later_texts(edited, base, past)) {
+    bool is_in_doubt = false;
+    for (const Text& text : texts) {
+      const std::optional<Text> both = merge(base[path], text, own[path]);
+      is_in_doubt = is_in_doubt || !both;
+      if (both != own[path] || text == base[path]) continue;
+      base.files[path] = text;
+      has_moved = has_moved || text.exists();
+      is_in_doubt = false;
     }
+    if (is_in_doubt && merge(base[path], running[path], own[path]))
+      base.files[path] = Text::unknown();
   }
+  return has_moved;
+}
+
+/// A folder with no note begins at the oldest revision, and has the changes that its files show.
+/// Unless they show one, it may be older still, and what differs may be an edit or news.
+Base guessed_base(const Snapshot& own, const Past& past, bool is_in_doubt) {
+  Revision oldest;
+  past.walk([&](const Revision& revision) {
+    oldest = revision;
+    return true;
+  });
+  Base base{past.snapshot(oldest), {}, true};
+  base.identity.clear();  // The news may be of any revision.
+  if (take_in_later_changes(base, own, past) && !is_in_doubt) return base;
+  for (auto& [path, text] : base.files) {
+    if (own[path] != text) text = Text::unknown();
+  }
+  return base;
 }
 
 bool has_gone_back(const Revision& newest, const Snapshot& base) {
@@ -164,26 +146,24 @@ std::optional<Base> with_texts(std::optional<Base> base, const Past& past) {
   return base;
 }
 
-/// As after a deploy to a plant on the bench.
-bool is_of_another_plant(const Base& base, const Past& past) {
-  const std::optional<Revision> stored = past.revision(base.number);
-  return stored ? identity_of(*stored) != base.identity : base.number > past.newest().number;
+/// A note may be of another plant, as after a deploy to the bench, and have any number.
+bool is_of_this_plant(const Base& base, const Past& past) {
+  if (const std::optional<Revision> stored = past.revision(base.number))
+    return identity_of(*stored) == base.identity;
+  return std::ranges::count(past.newest().ancestors, base.identity) > 0;
 }
 
-void write_note(const fs::path& file, const std::optional<Base>& base) {
+void write_note(const fs::path& file, const Base& base) {
   std::ostringstream lines;
   const auto add = [&](std::string_view kind, const Snapshot& snapshot) {
     for (const auto& [path, text] : snapshot.files)
       lines << kind << ' ' << text.digest << ' ' << std::quoted(path) << '\n';
   };
-  if (base) {
-    lines << fmt::format("{} {} \"{}\" \"{}\"\n", kRevision, base->number, base->identity,
-                         base->time);
-    if (!base->ancestors.empty())
-      lines << fmt::format("{} {}\n", kAfter, fmt::join(base->ancestors, " "));
-    add(kFile, *base);
-    add(kWithdrawn, base->withdrawn);
-  }
+  lines << fmt::format("{} {} \"{}\" \"{}\"\n", kRevision, base.number, base.identity, base.time);
+  if (!base.ancestors.empty())
+    lines << fmt::format("{} {}\n", kAfter, fmt::join(base.ancestors, " "));
+  add(kFile, base);
+  add(kWithdrawn, base.withdrawn);
   if (file.has_parent_path()) fs::create_directories(file.parent_path());
   replace_file(file, lines.str());
 }
@@ -201,36 +181,45 @@ Base base_of(const Past& past, const Snapshot& own) {
     base->is_lost = true;
     return std::move(*base);
   }
-  // A pull that was left unsettled has brought the files closer to the newest than they are.
-  if (!base || is_of_another_plant(*base, past)) {
-    const Snapshot known = base.value_or(Base());
-    base = closest_to(own, past, base || exists(in_cache(past.local(), "shown")));
-    // Whichever plant it had them from, the folder has had these texts.
-    const Snapshot running = past.snapshot(past.newest());
-    for (const auto& [path, text] : running.files) {
-      if (text == known[path]) base->files[path] = text;
-    }
+  if (base && is_of_this_plant(*base, past)) {
+    take_in_later_changes(*base, own, past);
+    return std::move(*base);
   }
-  take_in_later_changes(*base, own, past);
-  return std::move(*base);
+  // A pull that was left unsettled has brought newer files than the folder is based on.
+  Base guessed = guessed_base(own, past, base || exists(in_cache(past.local(), "shown")));
+  // Whichever plant it had them from, the folder has had these texts.
+  const Snapshot running = past.snapshot(past.newest());
+  for (const auto& [path, text] : running.files) {
+    if (base && text == (*base)[path]) guessed.files[path] = text;
+  }
+  return guessed;
+}
+
+std::set<std::string> maybe_renamed(const Base& base, const Snapshot& running,
+                                    const Snapshot& own) {
+  const auto is_new = [&](const auto& file) {
+    return !base[file.first].exists() && running[file.first].exists() != own[file.first].exists();
+  };
+  std::set<std::string> paths;
+  if (base.is_guessed ||
+      (std::ranges::none_of(own.files, is_new) && std::ranges::none_of(running.files, is_new)))
+    return paths;
+  for (const auto& [path, text] : base.files) {
+    if (text.exists() && !running[path].exists() && !own[path].exists()) paths.insert(path);
+  }
+  return paths;
 }
 
 std::optional<Base> base_after_rollback(const Past& past, const Snapshot& running,
                                         Snapshot wanted) {
   std::optional<Base> base = noted_base(past);
-  if (base && !differences(*base, running).empty()) return std::nullopt;
-  if (!base) {
-    // A hold, or the commit of an upgrade, may have followed the last deploy.
-    const std::optional<Revision> repeated = past.revision(past.newest().repeats);
-    if (!is_no_news(repeated ? *repeated : past.newest(), past.local())) return std::nullopt;
-  }
-  const bool has_withdrawn = base && !base->withdrawn.files.empty();
-  return Base{std::move(wanted), has_withdrawn ? base->withdrawn : running};
+  if (!base || !differences(*base, running).empty()) return std::nullopt;
+  return Base{std::move(wanted), base->withdrawn.files.empty() ? running : base->withdrawn};
 }
 
 void note_base(const plant::Plant& local, const std::optional<Base>& base) {
-  if (base || !exists(note_to_read(local))) write_note(note_to_write(local), base);
   if (!base) return;
+  write_note(note_to_write(local), *base);
   fs::remove(in_cache(local, "attempt"));
   fs::remove(in_cache(local, "shown"));
 }

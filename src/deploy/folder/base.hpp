@@ -10,8 +10,8 @@ namespace vplc::deploy {
 struct Base : Snapshot {
   /// A rollback from this folder leaves the files as they were. This has the digests of those.
   Snapshot withdrawn;
-  /// The folder has none noted for this plant, so this is the revision that its files are closest
-  /// to.
+  /// The folder has none noted for this plant, so each file's base is the newest text whose changes
+  /// it shows.
   bool is_guessed = false;
   /// The revisions have gone back to before it.
   bool is_lost = false;
@@ -22,12 +22,16 @@ bool is_based_on(const plant::Plant& local, const Revision& revision);
 /// `own` has the folder's files. The newest revision must have a description.
 Base base_of(const Past& past, const Snapshot& own);
 
+/// The files of the base that both the plant and the folder lack, if either has a new one which may
+/// be the same under another name.
+std::set<std::string> maybe_renamed(const Base& base, const Snapshot& running, const Snapshot& own);
+
 /// The base that the folder has once `wanted` is recorded. Whoever rolls back from `running` knows
 /// of that change, but of no other news, and the result is nothing if there are some.
 std::optional<Base> base_after_rollback(const Past& past, const Snapshot& running, Snapshot wanted);
 
 // These throw std::system_error.
-/// With no base it only notes that the folder's last deploy was not by an earlier release.
+/// With no base it leaves the note as it is.
 void note_base(const plant::Plant& local, const std::optional<Base>& base);
 /// For a command that may die, or get no answer, as it records a revision. If that revision turns
 /// up with these files, it is the base.

@@ -1,9 +1,12 @@
 #include "deploy/folder/merge.hpp"
 
 #include <algorithm>
+#include <array>
+#include <set>
+#include <span>
 
 #include "base/digest.hpp"
-#include "deploy/revision/difference.hpp"
+#include "deploy/folder/alignment.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -22,8 +25,10 @@ std::string joined(const Lines& lines, std::string_view end) {
   return text;
 }
 
-std::size_t distance(const Lines& from, const Lines& to) {
-  return from.size() + to.size() - 2 * (kept_lines(from, to).size() - 1);
+/// Whether `edited` has a line more often than `base` has.
+bool adds_a_line(const Lines& base, const Lines& edited) {
+  std::multiset<std::string_view> left(base.begin(), base.end());
+  return std::ranges::any_of(edited, [&](std::string_view line) { return !left.extract(line); });
 }
 
 /// The same part of all three texts.
@@ -32,15 +37,11 @@ struct Stretch {
   Lines theirs;
   Lines ours;
 
-  /// A line that they have deleted is still there if we have edited it.
-  [[nodiscard]] bool edits_deleted_lines() const {
-    return theirs.empty() && !base.empty() && !ours.empty() && ours != base;
+  [[nodiscard]] bool is_deleted_by_both() const {
+    return ours == theirs && ours != base && !adds_a_line(base, ours);
   }
-
-  /// A shortest way from the base to ours leads through theirs. Unlike a comparison of two lists
-  /// of changes, this does not depend on which of several equal lines a change is put down to.
-  [[nodiscard]] bool passes_theirs() const {
-    return distance(base, ours) == distance(base, theirs) + distance(theirs, ours);
+  [[nodiscard]] bool is_added_to_by_one() const {
+    return ours != theirs && (adds_a_line(base, ours) || adds_a_line(base, theirs));
   }
 };
 
@@ -49,10 +50,9 @@ Lines part_of(const Lines& lines, std::size_t first, std::size_t end) {
   return {part.begin(), part.end()};
 }
 
-/// Each line that both have kept is a stretch, and so is what lies between two of those.
+/// Each line that both have certainly kept is a stretch, and so is what lies between two of those.
 std::vector<Stretch> stretches_of(const Stretch& whole) {
-  const auto kept = kept_lines(whole.base, whole.ours);
-  const std::map<std::size_t, std::size_t> in_ours(kept.begin(), kept.end());
+  const std::map<std::size_t, std::size_t> in_ours = certain_lines(whole.base, whole.ours);
   std::vector<Stretch> stretches;
   std::array<std::size_t, 3> done{};
   const auto cut_at = [&](const std::array<std::size_t, 3>& end) {
@@ -62,7 +62,7 @@ std::vector<Stretch> stretches_of(const Stretch& whole) {
                          part_of(whole.ours, done[2], end[2])});
     done = end;
   };
-  for (const auto& [base, theirs] : kept_lines(whole.base, whole.theirs)) {
+  for (const auto& [base, theirs] : certain_lines(whole.base, whole.theirs)) {
     const auto ours = in_ours.find(base);
     if (ours == in_ours.end()) continue;
     cut_at({base, theirs, ours->second});
@@ -77,30 +77,19 @@ std::string digest_of_lines(std::string_view text) {
   return hex_digest(joined(bare_lines(text), "\n"));
 }
 
-std::size_t distance(std::string_view from, std::string_view to) {
-  return distance(bare_lines(from), bare_lines(to));
-}
-
-bool has_changes_of(std::string_view base, std::string_view theirs, std::string_view ours) {
-  const Stretch whole{bare_lines(base), bare_lines(theirs), bare_lines(ours)};
-  return whole.passes_theirs() &&
-         std::ranges::none_of(stretches_of(whole), &Stretch::edits_deleted_lines);
-}
-
 std::optional<std::string> merge(std::string_view base, std::string_view theirs,
                                  std::string_view ours) {
-  if (has_changes_of(base, theirs, ours)) return std::string(ours);
+  const std::vector<Stretch> stretches =
+      stretches_of({bare_lines(base), bare_lines(theirs), bare_lines(ours)});
+  // One side may only have moved the lines that the other has deleted.
+  if (std::ranges::any_of(stretches, &Stretch::is_deleted_by_both) &&
+      std::ranges::any_of(stretches, &Stretch::is_added_to_by_one))
+    return std::nullopt;
   const std::string_view end = ours.find("\r\n") == std::string_view::npos ? "\n" : "\r\n";
   std::string text(ours.starts_with(kMark) ? kMark : "");
-  for (const Stretch& each :
-       stretches_of({bare_lines(base), bare_lines(theirs), bare_lines(ours)})) {
-    if (each.ours == each.base) {
-      text += joined(each.theirs, end);
-    } else if (each.passes_theirs() && !each.edits_deleted_lines()) {
-      text += joined(each.ours, end);
-    } else {
-      return std::nullopt;
-    }
+  for (const auto& [old, their, our] : stretches) {
+    if (our != old && their != old && our != their) return std::nullopt;
+    text += joined(our == old ? their : our, end);
   }
   return text;
 }

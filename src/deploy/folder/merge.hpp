@@ -11,14 +11,9 @@ namespace vplc::deploy {
 /// Equal for texts that differ in no line.
 std::string digest_of_lines(std::string_view text);
 
-/// How many lines must be taken out or put in, to get from one to the other.
-std::size_t distance(std::string_view from, std::string_view to);
-
-/// Whether `ours` has all that `theirs` has changed in `base`, whatever else it has.
-bool has_changes_of(std::string_view base, std::string_view theirs, std::string_view ours);
-
-/// `ours` with those changes, and with its own kind of line ends. Nothing if both have changed the
-/// same lines, or neighbouring ones, in different ways.
+/// `ours` with the changes that `theirs` has made to `base`, and with its own kind of line ends.
+/// Nothing unless that is certain: between the two sides' changes there must be a line that both
+/// have kept, and that cannot be mistaken for another. A change that both have made counts once.
 std::optional<std::string> merge(std::string_view base, std::string_view theirs,
                                  std::string_view ours);
 

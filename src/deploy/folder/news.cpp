@@ -50,23 +50,22 @@ void require_nothing_undone(const Past& past, const Revision& wanted, bool overw
   std::set<std::string> undone = differences(running, own);
   if (undone.empty()) return;
   const Base base = base_of(past, own);
-  std::erase_if(undone, [&](const std::string& path) {
-    return base.is_lost || has_changes_of(base[path], running[path], own[path]);
-  });
+  if (base.is_lost) return;
+  std::erase_if(undone, [&](const std::string& path) { return running[path] == base[path]; });
+  undone.merge(maybe_renamed(base, running, own));
   if (undone.empty()) return;
   std::string lines;
   for (const auto& [path, authors] : authors_of(undone, base, past))
     lines += fmt::format("\n  {}: {}", path, authors);
   if (overwrite) return fmt::print("This undoes newer changes:{}\n", lines);
   throw std::runtime_error(fmt::format(
-      "nothing was changed, since this deploy would undo newer changes:{}\nThis folder {} revision "
-      "{}. Run `vplc pull {}`, which keeps your edits, and deploy again. To undo those changes on "
+      "nothing was changed, since this deploy would undo newer changes:{}\nThis folder {}. Run "
+      "`vplc pull {}`, which keeps your edits, and deploy again. To undo those changes on "
       "purpose, add --overwrite",
       lines,
-      base.is_guessed
-          ? "has no record of a deploy or pull of this plant, and its files are closest to"
-          : "is based on",
-      base.number, local.file.string()));
+      base.is_guessed ? "has no record of a deploy or pull of this plant"
+                      : fmt::format("is based on revision {}", base.number),
+      local.file.string()));
 }
 
 }  // namespace vplc::deploy

@@ -70,29 +70,31 @@ std::string running_description(const fs::path& file, std::string_view text) {
 }
 
 /// What runs stands in for the vendors' files that are missing, whose names go to `borrowed`.
-plant::Plant read_local(const fs::path& file, std::set<std::string>& borrowed) {
+OwnDescription read_local(const fs::path& file, std::set<std::string>& borrowed) {
   try {
-    return read_edited(file, plant::every_controller).plant;
+    return read_edited(file, plant::every_controller);
   } catch (const InputError&) {
     if (!is_regular_file(file)) throw;
     std::string text(plain_text(read_file(file, SIZE_MAX), file.string()));
     if (text.find("gsdml") == std::string::npos && text.find("eds") == std::string::npos) throw;
     borrowed = plant::borrow_eds_copies(file, text, running_description(file, text));
     if (borrowed.empty()) throw;
-    return read_by_any_rules(file, text, plant::every_controller);
+    return {text, read_by_any_rules(file, text, plant::every_controller)};
   }
 }
 
 /// The user's files, by their paths in a snapshot.
 class Folder {
  public:
-  explicit Folder(const fs::path& file)
-      : local_(read_local(file, borrowed_)),
-        entries_(paths_of_entries(local_)),
-        description_(read_file(file, SIZE_MAX)) {
+  explicit Folder(const fs::path& file) : description_(read_file(file, SIZE_MAX)) {
+    OwnDescription described = read_local(file, borrowed_);
+    local_ = std::move(described.plant);
+    entries_ = paths_of_entries(local_);
     description_ = std::string(plain_text(description_, file.string()));
-    for (auto& [name, content] : plant::take_out_eds_copies(description_))
-      own_.files[path_in(local_, file.parent_path() / name)] = Text::of(std::move(content));
+    for (auto& [name, content] : plant::take_out_eds_copies(description_)) {
+      copied_.insert(path_of(name));
+      own_.files[path_of(name)] = Text::of(std::move(content));
+    }
     own_.files[path_in(local_, file)] = Text::of(without_own_keys(description_));
     for (const fs::path& entry : entries_of(local_)) {
       if (is_vacant(entry)) continue;
@@ -101,6 +103,8 @@ class Folder {
         read(path_in(local_, each));
       }
     }
+    for (const auto& [name, copy] : plant::take_out_eds_copies(described.text))
+      vendors_files_.insert(path_of(name));
   }
 
   [[nodiscard]] const plant::Plant& local() const { return local_; }
@@ -129,15 +133,36 @@ class Folder {
            std::ranges::any_of(entries_, [&](const auto& entry) { return lies_in(path, entry); });
   }
 
+  /// The description names it, or a folder for it.
+  [[nodiscard]] bool names(const std::string& path) const {
+    return is_description(path) || vendors_files_.contains(path) ||
+           std::ranges::any_of(entries_, [&](const auto& entry) { return lies_in(path, entry); });
+  }
+
   /// The description names it, or a folder for it, and that is not there.
   [[nodiscard]] bool misses(const std::string& path) const {
-    const auto is_it = [&](const std::string& name) {
-      return path == path_in(local_, local_.file.parent_path() / name);
-    };
+    const auto is_it = [&](const std::string& name) { return path == path_of(name); };
     return std::ranges::any_of(borrowed_, is_it) ||
            std::ranges::any_of(entries_, [&](const std::string& entry) {
              return lies_in(path, entry) && is_vacant(file_at(entry));
            });
+  }
+
+  /// Whether a deploy by those rules would leave it out of its program's folder.
+  [[nodiscard]] bool is_passed_over(const std::string& path, Level rules) const {
+    return std::ranges::any_of(entries_of(local_), [&](const fs::path& entry) {
+      if (!spelt_.contains(path) || !lies_in(path, path_in(local_, entry))) return false;
+      return std::ranges::count(st::expand_folders({entry}, rules), file_at(path)) == 0;
+    });
+  }
+
+  /// A description from a backup has copies of the vendors' files, which must not differ from them.
+  [[nodiscard]] bool has_copy_of(const std::string& path) const { return copied_.contains(path); }
+  void drop_copies() const {
+    for (const std::string& path : copied_) {
+      if (!exists(file_at(path))) put_file(file_at(path), own_[path].content.value_or(""));
+    }
+    put_file(local_.file, description_);
   }
 
   [[nodiscard]] std::string on_disk(const std::string& path, const std::string& content) const {
@@ -145,16 +170,27 @@ class Folder {
   }
 
  private:
-  /// Before `local_`, whose reading fills it.
+  [[nodiscard]] std::string path_of(const std::string& name) const {
+    return path_in(local_, local_.file.parent_path() / name);
+  }
+
+  /// The names of the vendors' files that are missing.
   std::set<std::string> borrowed_;
   plant::Plant local_;
   std::set<std::string> entries_;
+  std::set<std::string> vendors_files_;
+  std::set<std::string> copied_;
   /// Without its copies of EDS files.
   std::string description_;
   Snapshot own_;
   /// A name that is not UTF-8 is spelt otherwise in a snapshot.
   std::map<std::string, fs::path> spelt_;
 };
+
+/// An excerpt of a vendor's file is nobody's work.
+bool is_excerpt(const Text& text) {
+  return text.content && text.content->starts_with(plant::gsdml::kExcerptBegins);
+}
 
 struct Step {
   enum Kind : std::uint8_t { none, added, updated, merged, deleted, unsettled };
@@ -174,6 +210,8 @@ class Pull {
             paths_of_entries(plant_of(past.newest(), folder.local(), plant::every_controller))) {
     for (const auto& [path, text] : running_.files) folder_.read(path);
     base_ = base_of(past, folder_.own());
+    for (const auto& [path, text] : base_.files) folder_.read(path);
+    maybe_renamed_ = maybe_renamed(base_, running_, folder_.own());
     if (!base_.is_lost) return;
     throw std::runtime_error(fmt::format(
         "nothing was changed: this folder is based on revision {} of {}, which the plant's "
@@ -199,12 +237,17 @@ class Pull {
       base_.files[path] = (*shown)[path];
       step = step_for(path, folder_.read(path));
     }
+    // The next pull would take a file that this one has deleted for one that was renamed here.
+    const auto is_unsettled = [](const auto& each) { return each.second.kind == Step::unsettled; };
+    if (std::ranges::any_of(steps_, is_unsettled))
+      std::erase_if(steps_, [](const auto& each) { return each.second.kind == Step::deleted; });
   }
 
   /// Returns the lines on the files that are unsettled.
   std::string carry_out(bool dry_run) const {
     std::set<std::string> news = differences(base_, running_);
     const std::map<std::string, std::string> authors = authors_of(news, base_, past_);
+    if (!dry_run) drop_outdated_copies();
     std::string unsettled;
     for (const auto& [path, step] : steps_) {
       if (!dry_run) take(path, step);
@@ -228,37 +271,55 @@ class Pull {
     return folder_.file_at(name) += kRunning;
   }
 
+  [[nodiscard]] Step left(const std::string& path, std::string_view why) const {
+    return {Step::unsettled, fmt::format("{}. What runs is in {}", why, copy_of(path).string())};
+  }
+
+  /// A rollback from this folder has left its files ahead of its base.
+  [[nodiscard]] bool is_unedited(const std::string& path, const Text& own) const {
+    return own == base_[path] || (!base_.withdrawn.files.empty() && own == base_.withdrawn[path]);
+  }
+
+  /// If one side has changed the file, that side wins. To delete it, or to name it no longer, is a
+  /// change too. If both have, they are merged where that is certain.
   [[nodiscard]] Step step_for(const std::string& path, const Text& own) const {
     const Text& running = running_[path];
-    if (own == running) return {};
-    // An excerpt is nobody's work, and must never replace the vendor's whole file.
-    const auto is_excerpt = [](const Text& text) {
-      return text.content && text.content->starts_with(plant::gsdml::kExcerptBegins);
-    };
-    if (is_excerpt(running) && own.content && !is_excerpt(own)) return {};
-    const bool is_unedited = is_excerpt(own) || own == base_[path] ||
-                             (!base_.withdrawn.files.empty() && own == base_.withdrawn[path]);
-    if (!running.content) return step_for_removed(path, is_unedited);
+    if (!running.content) return step_for_removed(path, own);
     const bool has_news = running != base_[path];
-    const auto left = [&](std::string_view why) {
-      return Step{Step::unsettled,
-                  fmt::format("{}. What runs is in {}", why, copy_of(path).string())};
-    };
-    if (!has_news && !is_unedited && (own.exists() || !(base_.is_guessed || folder_.misses(path))))
-      return {};
-    if (!folder_.may_write(path)) return left("it lies outside this folder");
-    if (!own.content) return {Step::added, *running.content};
-    if (is_unedited) return {Step::updated, *running.content};
-    const std::optional<std::string>& base = base_[path].content;
-    if (base && has_changes_of(*base, *running.content, *own.content)) return {};
+    const bool is_dropped_here = !base_.is_guessed && !folder_.misses(path) &&
+                                 !(own.exists() && folder_.names(path)) && !is_unedited(path, {});
+    if (is_dropped_here)
+      return has_news ? left(path, "you have deleted or renamed it, or no longer use it") : Step{};
+    if (own == running) return {};
+    if (is_excerpt(running) && own.content && !is_excerpt(own))
+      return has_news ? step_for_whole_file(path, *own.content) : Step{};
+    const bool is_replaceable = !own.content || is_excerpt(own) || is_unedited(path, own);
+    if (!has_news && !is_replaceable) return {};
+    if (!folder_.may_write(path)) return left(path, "it lies outside this folder");
+    if (is_replaceable) return {own.content ? Step::updated : Step::added, *running.content};
+    std::optional<Text> both = merge(base_[path], running, own);
+    if (both == own) return {};
+    if (base_.is_guessed) return left(path, "you may have edited it too");
     // Two sound edits of an exported diagram need not make a sound one.
     const bool is_plain =
         folder_.is_description(path) || st::upper(fs::path(path).extension().string()) == ".ST";
-    if (!base || !is_plain)
-      return left(base_.is_guessed ? "you may have edited it too" : "you have edited it too");
-    std::optional<std::string> both = merge(*base, *running.content, *own.content);
-    return both ? Step{Step::merged, std::move(*both)}
-                : left("you have edited the same lines, or those beside them");
+    if (!is_plain || !base_[path].content) return left(path, "you have edited it too");
+    return both && both->content
+               ? Step{Step::merged, std::move(*both->content)}
+               : left(path, "you have edited the same lines, or some that may belong with them");
+  }
+
+  /// An excerpt must never replace the vendor's whole file, which may give just that excerpt.
+  [[nodiscard]] Step step_for_whole_file(const std::string& path, const std::string& whole) const {
+    try {
+      if (running_[path] ==
+          Text::of(plant::copy_for(folder_.local().file, past_.newest().description,
+                                   folder_.file_at(path), whole)))
+        return {};
+    } catch (const InputError&) {
+      return left(path, "yours lacks a module that is now in use");
+    }
+    return left(path, "the plant has another version of this vendor's file");
   }
 
   [[nodiscard]] bool is_excluded(const fs::path& path) const {
@@ -270,15 +331,29 @@ class Pull {
     });
   }
 
-  /// It must go only where a program's folder would bring it back.
-  [[nodiscard]] Step step_for_removed(const std::string& path, bool is_unedited) const {
+  [[nodiscard]] Step step_for_removed(const std::string& path, const Text& own) const {
+    if (maybe_renamed_.contains(path) && !folder_.misses(path))
+      return {Step::unsettled,
+              "it is gone on both sides, and one of them may have it under another name"};
+    // These are still part of the project, though the revision does not hold them.
+    if (!own.exists() || st::is_twincat_project(path) || is_excluded(path) ||
+        is_excerpt(base_[path]) || folder_.is_passed_over(path, past_.newest().rules))
+      return {};
+    if (!is_unedited(path, own)) {
+      if (!base_[path].exists()) return {};
+      return {Step::unsettled, "it was deleted or renamed, and you have edited it"};
+    }
+    // It must go only where a program's folder would bring it back.
     const auto has_it = [&](const std::string& entry) { return lies_in(path, entry); };
-    if (std::ranges::none_of(entries_, has_it) || !folder_.may_write(path)) return {};
-    // A rollback may have brought back a revision from before projects were stored.
-    if (st::is_twincat_project(path) || is_excluded(path)) return {};
-    if (is_unedited) return {Step::deleted};
-    if (!base_[path].exists()) return {};
-    return {Step::unsettled, "it was deleted, and you have edited it"};
+    return {std::ranges::any_of(entries_, has_it) && folder_.may_write(path) ? Step::deleted
+                                                                             : Step::none};
+  }
+
+  void drop_outdated_copies() const {
+    const auto replaces_a_copy = [&](const auto& each) {
+      return each.second.kind == Step::updated && folder_.has_copy_of(each.first);
+    };
+    if (std::ranges::any_of(steps_, replaces_a_copy)) folder_.drop_copies();
   }
 
   void take(const std::string& path, const Step& step) const {
@@ -306,6 +381,7 @@ class Pull {
   /// Those of the description that runs.
   const std::set<std::string> entries_;
   Base base_;
+  std::set<std::string> maybe_renamed_;
   std::map<std::string, Step> steps_;
 };
 

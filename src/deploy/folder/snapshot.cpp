@@ -19,10 +19,12 @@ Text Text::of(std::string content) {
   return {std::move(digest), std::move(content)};
 }
 
-bool has_changes_of(const Text& base, const Text& theirs, const Text& ours) {
-  return theirs == base || theirs == ours ||
-         (base.content && theirs.content && ours.content &&
-          has_changes_of(*base.content, *theirs.content, *ours.content));
+std::optional<Text> merge(const Text& base, const Text& theirs, const Text& ours) {
+  if (theirs == base || theirs == ours) return ours;
+  if (ours == base) return theirs;
+  if (!base.content || !theirs.content || !ours.content) return std::nullopt;
+  std::optional<std::string> both = merge(*base.content, *theirs.content, *ours.content);
+  return both ? std::optional(Text::of(std::move(*both))) : std::nullopt;
 }
 
 const Text& Snapshot::operator[](const std::string& path) const {

@@ -12,12 +12,14 @@ struct Text {
   std::optional<std::string> content;
 
   static Text of(std::string content);
+  /// It differs from every text, and from none at all.
+  static Text unknown() { return {"unknown", std::nullopt}; }
   [[nodiscard]] bool exists() const { return !digest.empty(); }
   bool operator==(const Text& other) const { return digest == other.digest; }
 };
 
-/// Whether `ours` has all that `theirs` has changed in `base`.
-bool has_changes_of(const Text& base, const Text& theirs, const Text& ours);
+/// Both sides' changes to `base`, or nothing if that is not certain. To delete a file changes it.
+std::optional<Text> merge(const Text& base, const Text& theirs, const Text& ours);
 
 struct Snapshot {
   /// These six are the revision's.

@@ -23,7 +23,8 @@ std::uint64_t record_repeat(const Proposal& found, const Revision& next, const s
   const auto lags = [](const auto& each) { return !each.second.outdated.empty(); };
   if (std::ranges::any_of(hosts.holdings(), lags)) hosts.finish(found.newest.number);
   const Revision recorded = record_after(found.newest, next, *found.archive, user);
-  if (found.newest.description.empty()) note_first_base(found.own.plant, found.before, recorded);
+  if (found.newest.description.empty() && !found.own.is_rehearsal)
+    note_first_base(found.own.plant, found.before, recorded);
   carry_code_over(found.before, *found.archive, recorded.number);
   return recorded.number;
 }

@@ -17,7 +17,9 @@ void UpgradeCommit::advance() try {
   if (finished_) return;
   if (!is_switched_.valid()) {
     is_switched_ = std::async(std::launch::async, [this] {
-      return deploy::commit_upgrade({plant::read_text(plant_.file), plant_}).progress.is_switched();
+      return deploy::commit_upgrade(
+                 {.text = plant::read_text(plant_.file), .plant = plant_, .is_rehearsal = true})
+          .progress.is_switched();
     });
   }
   if (is_switched_.wait_for(Duration()) != std::future_status::ready) return;

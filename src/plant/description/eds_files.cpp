@@ -138,6 +138,18 @@ void append_eds_files(const std::filesystem::path& file, std::string& text) {
   }
 }
 
+std::string copy_for(const std::filesystem::path& file, std::string_view description,
+                     const std::filesystem::path& named, const std::string& content) {
+  const toml::table document = parse_toml(file, description);
+  for (const Kind& kind : kKinds) {
+    for (const auto& [name, users] : files_named(document, kind)) {
+      if (full_path(file.parent_path() / name.text()) == full_path(named))
+        return kind.copy_of(name, content, users);
+    }
+  }
+  return content;
+}
+
 EdsFiles read_eds_files(const Table& description) {
   EdsFiles files;
   for (const Value& each : description.list("eds_file")) {

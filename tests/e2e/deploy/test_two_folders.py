@@ -1,82 +1,11 @@
 """No deploy undoes one from another folder, and `vplc pull` overwrites no edit."""
 
-import os
 import pathlib
 import shutil
-import time
 
-import revision_file
-from plant_case import PlantCase, own_network
+from plant_case import own_network
+from two_folders import BLOCK, PROGRAM, TwoFoldersCase
 from with_etcd import WithEtcd
-
-PROGRAM = """PROGRAM Main
-VAR Limit, Speed : INT; END_VAR
-Limit := 101;
-(* Between *)
-Speed := 7;
-END_PROGRAM
-"""
-BLOCK = "FUNCTION_BLOCK {}\nVAR Count : INT; END_VAR\nCount := 1;\nEND_FUNCTION_BLOCK\n"
-
-
-class TwoFoldersCase(PlantCase):
-    """`anna` and `ben` are the folders. Ben's is a copy from before the first deploy."""
-
-    options: tuple[str, ...] = ("--stopped",)
-
-    def place_revisions(self):
-        return ""
-
-    def write_plant(self):
-        self.anna, self.ben = self.folder, self.folder / "ben"
-        text = 'name = "mill"\n' + self.place_revisions()
-        for number in (1, 2, 3):
-            address = f"{own_network(self.folder)}{number}:4100"
-            text += f'[[host]]\nname = "h{number}"\naddress = "{address}"\n'
-        for name, program in (("cap", "cap.st"), ("tank", "tank")):
-            text += f'[[controller]]\nname = "{name}"\nperiod = "50ms"\nprogram = "{program}"\n'
-        self.plant.write_text(text)
-        self.put(self.anna / "cap.st", PROGRAM)
-        self.put(self.anna / "tank/main.st", PROGRAM)
-        self.put(self.anna / "tank/old.st", BLOCK.format("Old"))
-        self.run_vplc("check", self.plant)
-        self.copy(self.anna, self.ben)
-
-    def put(self, file, text):
-        file.parent.mkdir(parents=True, exist_ok=True)
-        file.write_text(text)
-
-    def copy(self, folder, other, *more):
-        shutil.copytree(folder / "tank", other / "tank")
-        for name in ("cap.st", *more):
-            shutil.copy(folder / name, other)
-        own = 'keys = "../keys"\nrevisions = "../revisions"\ncache = "../cache"\n'
-        (other / "plant.toml").write_text(own + self.plant.read_text())
-
-    def edit(self, file, old, new):
-        self.assertIn(old, file.read_text())
-        file.write_text(file.read_text().replace(old, new, 1))
-
-    def command(self, name, folder, *options, status=0):
-        done = self.run_vplc(name, folder / "plant.toml", *options, statuses=(status,))
-        return done.stdout + done.stderr
-
-    def deploy(self, folder, *options, status=0):
-        return self.command("deploy", folder, *self.options, *options, status=status)
-
-    def pull(self, folder, *options, status=0):
-        return self.command("pull", folder, *options, status=status)
-
-    def assert_refused(self, folder, *names):
-        said = self.deploy(folder, status=1)
-        self.assertIn("would undo newer changes", said)
-        for name in names:
-            self.assertIn(name, said)
-        return said
-
-    def assert_up_to_date(self, folder):
-        self.assertIn("No changes", self.deploy(folder, "--dry-run").replace(
-            "The description changes, but no controller does", "No changes"))
 
 
 class RunningTest(TwoFoldersCase):
@@ -169,7 +98,7 @@ class StoppedTest(TwoFoldersCase):
         self.assert_refused(self.ben, "cap.st: 3 earlier revisions; revision 5, by", "revision 8")
 
     def test_a_change_that_came_by_git_is_no_news(self):
-        text = (self.anna / "cap.st").read_text().replace("Between", "Edited")
+        text = (self.anna / "cap.st").read_text().replace("7", "8")
         (self.ben / "cap.st").write_bytes(text.replace("\n", "\r\n").encode())
         self.deploy(self.ben)
 
@@ -372,7 +301,7 @@ class StoppedTest(TwoFoldersCase):
         shutil.copy(self.anna / ".plant.toml.deployed", stale)
         for folder in (fresh, stale):
             self.edit(folder / "tank/main.st", "7", "8")
-        self.assert_refused(stale, "cap.st: revision 2", "closest to revision 1")
+        self.assert_refused(stale, "cap.st: revision 2", "has no record of a deploy")
         self.deploy(fresh)
 
     def test_a_base_that_git_has_marked_counts_as_none(self):
@@ -396,18 +325,3 @@ class StoppedTest(TwoFoldersCase):
         self.deploy(self.ben)
         self.assertIn("lies outside", self.pull(self.folder / "inner/desk", status=1))
         self.assertFalse((self.folder / "inner/common").exists())
-
-    def test_the_folder_of_an_earlier_release_goes_by_the_time_of_its_last_deploy(self):
-        for file in self.folder.glob("revisions/*.json"):
-            file.write_bytes(revision_file.without(file.read_bytes(), "folders"))
-        for file in [*self.folder.glob("keys/revisions*"), *self.folder.glob("**/.*.base")]:
-            file.unlink()
-        deployed = shutil.copy(self.anna / ".plant.toml.deployed", self.ben)
-        os.utime(deployed, (time.time() - 3600,) * 2)
-        self.assert_refused(self.ben, "cap.st: revision 2")
-        later = time.time() + 1.1
-        self.wait_for(lambda: time.time() > later, "the next second")
-        self.copy(self.ben, self.folder / "clone", ".plant.toml.deployed")
-        self.assert_refused(self.folder / "clone", "cap.st: revision 2")
-        self.edit(self.anna / "cap.st", "50", "101")
-        self.deploy(self.anna)
