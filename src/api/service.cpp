@@ -8,7 +8,6 @@
 #include "api/captures.hpp"
 #include "api/departure.hpp"
 #include "api/expiry.hpp"
-#include "api/exposed.hpp"
 #include "api/failed_disks.hpp"
 #include "api/healing.hpp"
 #include "api/online_change.hpp"
@@ -211,7 +210,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     }
     if (auto response = answer_healing_call(request, grant, backend_, lasting_.healer))
       return std::move(*response);
-    if (request.path == "/v1/exposed") return list_exposed(request, grant, backend_, plant_);
+    if (request.path == "/v1/exposed") return exposed_.answer(request, grant, backend_, plant_);
     if (request.path != "/v1/token") return answer_own_route(request);
     return {.body = fmt::format(R"({{"operate":{}}})", grant.has(client::Role::operate))};
   }

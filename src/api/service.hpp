@@ -6,6 +6,7 @@
 #include "api/backend.hpp"
 #include "api/drain_book.hpp"
 #include "api/events.hpp"
+#include "api/exposed.hpp"
 #include "api/http.hpp"
 #include "api/own_tokens.hpp"
 #include "api/rate_limit.hpp"
@@ -102,6 +103,7 @@ class Service {
   Backend& backend_;
   Lasting lasting_;
   AuditLog audit_;
+  ExposedList exposed_;
   std::shared_ptr<DrainBook> drains_;
   /// It relays each call with the token that it came with.
   client::Caller read_only_;

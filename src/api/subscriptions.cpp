@@ -39,10 +39,26 @@ void for_each_tag(const plant::Plant& plant, std::string_view text, const auto& 
   constexpr std::string_view kBefore = ";\r\n \t";
   const plant::TagNames names(plant);
   for (std::size_t at = 0; (at = text.find_first_not_of(kBefore, at)) != std::string::npos;) {
-    const std::string pattern(text.substr(at, text.find_first_of(kBetween, at) - at));
+    const std::string_view pattern = text.substr(at, text.find_first_of(kBetween, at) - at);
     at += pattern.size();
     for (plant::TagName& tag : names.expand(pattern)) use(tag);
   }
+}
+
+/// Checks the list while its patterns are expanded, before anything is built from it.
+std::size_t count_tags(const plant::Plant& plant, std::string_view text) {
+  // In an order of samples, such a character takes six bytes.
+  const auto is_escaped = [](unsigned char each) { return each < ' '; };
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+  for_each_tag(plant, text, [&](const plant::TagName& name) {
+    stream::check_terms(++count, stream::kDefaultInterval);
+    bytes += name.tag.size() + 5 * std::ranges::count_if(name.tag, is_escaped);
+    if (bytes <= plant::kMaxTagListBytes) return;
+    throw InputError(fmt::format("a subscription's names may take {} MB, with patterns written out",
+                                 plant::kMaxTagListBytes >> 20));
+  });
+  return count;
 }
 
 Duration interval_in(const HttpRequest& request) {
@@ -112,12 +128,12 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
     // Or the time that the names take would count towards the age of every sample.
     const Instant began = os::now();
     const bool is_feed = request.query("for") == stream::kForHost;
-    const std::string order = request.read_up_to(plant::kMaxTagListBytes);
-    const std::size_t tags = std::ranges::count(order, ',');
+    stream::Order order = stream::decode_order(request.read_up_to(plant::kMaxTagListBytes));
+    const std::size_t tags = order.count();
     return start(
         is_feed ? Kind::feeds : Kind::samples, token, tags, [&](stream::Share& share) -> Body {
-          const auto sampler = std::make_shared<stream::Sampler>(
-              host_, plant_, stream::decode_order(order), share, began, is_feed);
+          const auto sampler = std::make_shared<stream::Sampler>(host_, plant_, std::move(order),
+                                                                 share, began, is_feed);
           return
               [=](Stream& out, const std::stop_token& stop) { send_samples(*sampler, out, stop); };
         });
@@ -126,10 +142,7 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
       request.method == "GET" ? request.query("tags") : request.read_up_to(plant::kMaxTagListBytes);
   const std::string names(plain_text(text, "the list of tags"));
   const std::shared_ptr<const plant::Plant> plant = whole_();
-  std::size_t count = 0;
-  for_each_tag(*plant, names, [&](const plant::TagName&) {
-    stream::check_terms(++count, stream::kDefaultInterval);
-  });
+  const std::size_t count = count_tags(*plant, names);
   return start(Kind::changes, token, count, [&](stream::Share& share) -> Body {
     std::vector<plant::TagName> tags;
     tags.reserve(count);

@@ -21,6 +21,7 @@
 #include "net/xdp/device.hpp"
 #include "net/xdp/transport.hpp"
 #include "os/memory.hpp"
+#include "os/spare_memory.hpp"
 #include "plant/description/stand_in.hpp"
 #include "plant/keys/keys.hpp"
 #include "record/names.hpp"
@@ -122,6 +123,21 @@ std::size_t ring_bytes(const LaneSetup& lane) {
   return std::max(usual, images + record::kLaneRingBytes / 8);
 }
 
+/// A lane or the store that ran out of memory would end the host, and every host gets the same
+/// deploy. So a host takes no program unless it has the memory for images of so many `bytes`.
+void require_memory_for(std::size_t bytes) {
+  // A copy holds its image in four buffers, the store in four, and the flight recorder in two.
+  // Some of those grow by half.
+  constexpr std::size_t kImagesHeld = 12;
+  if (bytes == 0) return;
+  const std::uint64_t spare = os::spare_memory();
+  if (kImagesHeld * bytes <= spare) return;
+  throw std::runtime_error(
+      fmt::format("the new programs need {} MB of memory, and it has {} MB to spare. Give it more, "
+                  "or take the deploy back with --rollback",
+                  (kImagesHeld * bytes >> 20) + 1, spare >> 20));
+}
+
 }  // namespace
 
 struct Host::Parts {
@@ -138,6 +154,19 @@ struct Host::Parts {
       return found != offered.end() ? found->second : place.loaded;
     }
   };
+
+  /// The images that other seats have been offered, and have yet to take all their memory for.
+  std::size_t bytes_to_come(std::uint32_t but_for) {
+    const std::scoped_lock lock(offers_mutex);
+    std::size_t bytes = 0;
+    for (const auto& [id, seat] : seated) {
+      std::size_t largest = 0;
+      for (const auto& [edition, loaded] : seat.offered)
+        largest = std::max(largest, loaded.initial_image->size());
+      if (id != but_for && largest > slots.at(id).room()) bytes += largest;
+    }
+    return bytes;
+  }
 
   Parts(const plant::Plant& plant, std::uint32_t host_index, Options host_options)
       : options(std::move(host_options)),
@@ -470,6 +499,9 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     arriving.erase(found);
   }
   load_programs(plant, arriving);
+  std::size_t arriving_bytes = 0;
+  for (const auto& [id, place] : arriving) arriving_bytes += place.loaded.initial_image->size();
+  require_memory_for(arriving_bytes);
 
   std::unique_lock lock(parts.mutex);
   // The flusher stops while its slots change. Its last flush has what the dropped seats saved.
@@ -595,6 +627,9 @@ void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_
   call->as_newest = as_newest;
   call->offered = edition_of(loaded);
   call->offered.provenance = provenance;
+  if (const std::size_t bytes = loaded.initial_image->size();
+      bytes > parts_->slots.at(controller).room() && !offered(controller, call->offered.id))
+    require_memory_for(bytes + parts_->bytes_to_come(controller));
   parts_->flight_recorder.learn(controller, call->offered.id, loaded.program, as_newest);
   {
     const std::scoped_lock lock(parts_->offers_mutex);

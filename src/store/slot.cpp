@@ -43,6 +43,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   st::warm_restart(present, present);
   state_.reserve(state_bytes() + kRoomToGrow);
   changed_.reserve(state_.capacity());
+  room_ = state_.capacity() - kLedgerBytes;
   const Entry* const entry = log.find(controller);
   on_disk_.origin = log.origin();
   on_disk_.level = log.level();
@@ -188,6 +189,7 @@ void Slot::collect(Log& log) {
   // The end of a run is stored whole, since a later release may take more from it.
   log.put_state(controller_, checkpoint_, *saved_at_, program.layout(), image, ledger,
                 checkpoint_.final ? nullptr : &parts);
+  room_ = state_.capacity() - kLedgerBytes;
   collected_ = checkpoint_;
   turn_ = Turn::idle;
 }

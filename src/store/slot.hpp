@@ -34,6 +34,8 @@ class Slot {
   void forget_offer(std::uint64_t edition) { prepared_.remove(edition); }
 
   // For any thread.
+  /// The largest image for which it has taken its memory.
+  [[nodiscard]] std::size_t room() const { return room_; }
   void hold_starts(bool held) { starts_held_ = held; }
   /// A run of that edition may drop or narrow stored values.
   void accept_loss(std::uint64_t edition) { loss_accepted_for_ = edition; }
@@ -119,6 +121,7 @@ class Slot {
   replica::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
 
+  std::atomic<std::size_t> room_ = 0;
   std::atomic<bool> starts_held_ = false;
   std::atomic<std::uint64_t> loss_accepted_for_ = 0;
   std::atomic<bool> awaits_consent_ = false;

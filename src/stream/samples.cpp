@@ -126,22 +126,6 @@ std::string encode(const Line& line) {
   return out += "}\n";
 }
 
-Order decode_order(std::string_view text) {
-  try {
-    const Json json = Json::parse(text);
-    Order order{Duration(whole_number(json.at("interval")).get<std::int64_t>())};
-    std::size_t tags = 0;
-    for (const Json& item : json.at("items")) {
-      order.items.push_back({item.at("controller"), item.at("tags")});
-      tags += std::max<std::size_t>(order.items.back().tags.size(), 1);
-    }
-    check_terms(tags, order.interval);
-    return order;
-  } catch (const Json::exception& error) {
-    throw InputError(fmt::format("this is no order of samples: {:.200}", error.what()));
-  }
-}
-
 Line decode_line(std::string_view text) {
   try {
     const Json json = Json::parse(text);

@@ -23,6 +23,9 @@ struct Order {
 
   Duration interval{};
   std::vector<Item> items;
+
+  /// Its tags. An item with none counts as one.
+  [[nodiscard]] std::size_t count() const;
 };
 
 /// One secure scan of one controller.

@@ -135,6 +135,18 @@ TEST(Samples, AFractionIsNoWholeNumber) {
                InputError);
 }
 
+TEST(Samples, AnOrderCountsItsNamesAndSkipsOnlyUnknownKeys) {
+  const Order order{100ms, {{"a", {"Bin[1,2,3]", "X"}}, {"b", {}}}};
+  std::string text = encode(order);
+  EXPECT_EQ(decode_order(text).count(), 3);
+  text.insert(1, R"("later":{"items":[{"tags":[1]}]},"items[":[],)");
+  EXPECT_EQ(encode(decode_order(text)), encode(order));
+  for (const std::string& items : {std::string(100'000, '['), std::string(R"([{"tags":[1]}])"),
+                                   R"([{"tags":[")" + std::string(2000, 'N') + R"("]}])"}) {
+    EXPECT_THROW(decode_order(R"({"interval":100000000,"items":)" + items + "}"), InputError);
+  }
+}
+
 TEST(Share, LargeStreamsCompeteForRoomAndSmallOnesDoNot) {
   const Share::Room room = Share::room_for(5000);
   Share second(room);

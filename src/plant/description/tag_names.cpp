@@ -113,6 +113,10 @@ bool TagNames::is_pattern(std::string_view name) {
 }
 
 std::vector<TagName> TagNames::expand(std::string_view pattern) const {
+  if (pattern.size() > kMaxTagNameBytes) {
+    throw InputError(
+        fmt::format("the name '{:.40}...' is longer than {} bytes", pattern, kMaxTagNameBytes));
+  }
   if (!is_pattern(pattern)) return {split(pattern)};
   const std::size_t dot = pattern.find('.');
   const std::string wanted(pattern.substr(0, dot));

@@ -10,6 +10,7 @@ namespace vplc::plant {
 /// These follow from the limits of a subscription, through which exposed tags are served.
 inline constexpr std::size_t kMaxExposedBytes = 256U << 10;
 inline constexpr std::size_t kMaxTagListBytes = 16U << 20;
+inline constexpr std::size_t kMaxTagNameBytes = 1024;
 
 /// `plant` must outlive it.
 class TagNames {
@@ -19,7 +20,7 @@ class TagNames {
   /// A controller's name may have dots too, so the longest that fits is taken. Throws InputError.
   [[nodiscard]] TagName split(std::string_view name) const;
   /// The same, but a * before the first dot stands for any characters, and gives a name for each
-  /// controller that matches.
+  /// controller that matches. A name may have kMaxTagNameBytes.
   [[nodiscard]] std::vector<TagName> expand(std::string_view pattern) const;
   static bool is_pattern(std::string_view name);
 

@@ -22,8 +22,9 @@ void Copy::reserve() {
   for (const Edition& edition : context.editions.all())
     image.reserve(edition.initial_image->size());
   for (RawBytes* buffer : {&record_buffer, &bulk_buffer}) {
-    if (buffer->size() == image.most_delta_bytes()) continue;
-    RawBytes larger(image.most_delta_bytes());
+    if (buffer->size() >= image.most_delta_bytes()) continue;
+    // Each grows by half at least, so all that are outgrown add up to under twice the last.
+    RawBytes larger(std::max(image.most_delta_bytes(), buffer->size() * 3 / 2));
     copy_bytes(*buffer, larger.data());
     buffer->swap(larger);
     if (!larger.empty()) outgrown.push_back(std::move(larger));
