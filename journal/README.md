@@ -22,6 +22,8 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A program changes between two scans, and each value is carried, read afresh or asked about | [Online change](online-change.md), [values after a change](values-after-a-change.md) |
 | | A slow task runs in slices of counted work, on shared variables | [Task slices](task-slices.md) |
 | | An axis is a variable, and its position is a function of the time | [Motion](motion.md) |
+| | A setpoint is taken only if the axis can stop from it, and the host tells an axis of each break | [Limits and breaks](motion-limits-and-breaks.md) |
+| | A Logix fault routine runs where the real statements would fault, and its writes stay | [Logix faults](logix-faults.md) |
 | Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md), [a missing server](one-missing-server.md) |
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |

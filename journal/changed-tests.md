@@ -832,3 +832,6 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | The upgrade's cases and `tests/sim/level_test.cpp` go from 0.8 to 0.9. `NewDemands`, which needed a ring that only 0.7.0 takes, gave way to `OldField` | A plant now rolls only from 0.8.0 |
 | `test_a_change_that_came_by_git_is_no_news` edits a line further from the change, and `Merge.AChangeThatCameByGitMayHaveAnEditBesideIt` is gone | An edit beside such a line is now a conflict, on purpose. See [certain merges](certain-merges.md) |
 | `test_the_folder_of_an_earlier_release_goes_by_the_time_of_its_last_deploy` gave way to `test_the_date_of_a_deploy_is_no_base` | Dates no longer count |
+| `Block.IsAbortedByAnotherOrWaitsForIt` fills the buffer with a move, and not with a halt | A halt is no longer refused for a full buffer. `Stop.ThatIsBufferedTakesThePlaceOfAnOrderThatWaits` tests that |
+| Two tests of `Drive` that skip ten periods or more set a `MaxLag` first | With none, the axis now stops before it sends such a step, which `Feedback.AStallNeverStepsATargetByOverFivePeriods` tests |
+| The auditor lets time pass, and the reference lets the program fault, in a scan that is marked as kept | The program did run in it, [up to its fault](logix-faults.md) |

@@ -5,6 +5,7 @@
 #include "api/saved_references.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
+#include "st/halt_mark.hpp"
 #include "st/prescan.hpp"
 #include "st/types/value.hpp"
 
@@ -233,8 +234,11 @@ Bytes RestoreDraft::patches() const {
   if (!tags.empty()) st::add_twins(pieces, tags.front().twins);
   // As after any other way back from storage, no sealed-in coil of Logix may start its motor.
   if (const auto flag = std::ranges::find(tags, st::kPrescanned, &st::Tag::name);
-      flag != tags.end())
+      flag != tags.end()) {
     pieces.push_back({.offset = flag->region.offset, .bytes = {0}});
+    // The prescan makes each motion instruction forget its order, so the axes stop.
+    pieces.push_back({st::kHaltMarkAt, st::kAxesHalted, {st::kAxesHalted}});
+  }
   Bytes patches;
   append_pieces(patches, pieces);
   return patches;

@@ -87,6 +87,10 @@ struct Scanned : replica::ScanFacts {
       if (!io.more()) return;
     }
     io(m.linked);
+    if constexpr (requires { io.more(); }) {
+      if (!io.more()) return;
+    }
+    io(m.is_kept);
   }
 };
 

@@ -46,10 +46,11 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
       writer(static_cast<std::uint32_t>(write.size()));
       writer.raw(write);
     }
-    if (linked_bytes == 0) return;
+    if (linked_bytes == 0 && !input.is_kept) return;
     writer(linked_bytes);
     writer.raw(input.linked);
     writer.raw(calendar);
+    if (input.is_kept) writer(input.is_kept);
   });
 }
 

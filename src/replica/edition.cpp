@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "st/calendar.hpp"
+#include "st/drives.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -31,8 +32,10 @@ Edition make_edition(std::shared_ptr<const st::Program> program,
   if (rewired != 0) id = XXH3_64bits_withSeed(&rewired, bytes, id);
   if (settings) id = with_settings(id, *settings);
   const bool reads_calendar = st::reads_calendar(program->initial_image());
+  auto axes = std::make_shared<const std::vector<st::WiredAxis>>(st::wired_axes(*program));
+  if (axes->empty()) axes.reset();
   return {std::move(program), std::move(initial_image), rewired, std::move(settings), id | 1,
-          reads_calendar};
+          reads_calendar,     std::move(axes)};
 }
 
 }  // namespace vplc::replica

@@ -9,6 +9,10 @@
 #include "base/settings.hpp"
 #include "st/carry_plan.hpp"
 
+namespace vplc::st {
+struct WiredAxis;
+}
+
 namespace vplc::replica {
 
 /// As in Spec. Copies need not agree on these, so each seat takes them up when its host does.
@@ -52,6 +56,8 @@ struct Edition {
   /// Covers all four, and is never 0.
   std::uint64_t id = 0;
   bool reads_calendar = false;
+  /// Those with a drive or an encoder. Null if there are none.
+  std::shared_ptr<const std::vector<st::WiredAxis>> axes;
   /// What `rewired` comes to, as voters and as their posts. The seat that takes it fills these in.
   CouplerSet couplers = 0;
   std::uint64_t posts = 0;

@@ -28,6 +28,11 @@ struct ScanFacts {
   Instant due;
   Instant began;
   Instant ended;
+  /// The program faulted, and its work so far stays: see st/kept_scan.hpp. `ran` is false.
+  bool is_kept = false;
+
+  /// Whether a replay must call the program.
+  [[nodiscard]] bool has_programs_work() const { return ran || is_kept; }
 };
 
 /// Everything that one scan was computed from. It is reported before anything of the scan is

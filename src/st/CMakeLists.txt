@@ -26,6 +26,8 @@ file(GLOB vendors CONFIGURE_DEPENDS library/vendors/*.st)
 embed(embedded_vendors.hpp vendors ${vendors})
 file(GLOB motion CONFIGURE_DEPENDS library/motion/*.st)
 embed(embedded_motion.hpp motion ${motion})
+file(GLOB motion_0_8 CONFIGURE_DEPENDS library/motion_0_8/*.st)
+embed(embedded_motion_0_8.hpp motion_0_8 ${motion_0_8})
 target_include_directories(vplc_st SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 
 # Part of each program's id. A host may have no compiler to ask.

@@ -5,6 +5,7 @@
 
 #include "st/check/module.hpp"
 #include "st/library/motion.hpp"
+#include "st/links.hpp"
 
 namespace vplc::st {
 namespace {
@@ -38,14 +39,39 @@ std::vector<PlacedAxis> axes_of(const Program& program) {
   return axes;
 }
 
+std::optional<std::uint32_t> place_of(const PlacedAxis& axis, std::string_view member) {
+  const Variable* field = axis.type->fields->find(member);
+  return field != nullptr ? std::optional(axis.offset + field->offset) : std::nullopt;
+}
+
+std::uint32_t place_in_drive(const PlacedAxis& axis, std::string_view member) {
+  const Variable& drive = *axis.type->fields->find("Drive");
+  return axis.offset + drive.offset + drive.type->fields->find(member)->offset;
+}
+
 /// Of a member of its Drive.
 std::optional<std::uint32_t> address_of(const Program& program, const PlacedAxis& axis,
                                         std::string_view member) {
-  const Variable& drive = *axis.type->fields->find("Drive");
-  const std::uint32_t at = axis.offset + drive.offset + drive.type->fields->find(member)->offset;
+  const std::uint32_t at = place_in_drive(axis, member);
   for (const Twin& twin : program.twins()) {
     if (twin.member.offset == at)
       return twin.address - (twin.is_input ? program.inputs() : program.outputs()).offset;
+  }
+  return std::nullopt;
+}
+
+/// A link may name the position by its member or by its address.
+std::optional<std::uint32_t> link_state_of(const Program& program, const PlacedAxis& axis,
+                                           std::uint32_t position) {
+  if (program.links() == nullptr) return std::nullopt;
+  for (const Feed& feed : program.links()->feeds) {
+    for (const Inlet& inlet : feed.inlets) {
+      for (const std::uint32_t at :
+           {place_in_drive(axis, "Position"), program.inputs().offset + position}) {
+        const Region given = inlet.end.region;
+        if (!inlet.vital && given.offset <= at && at < given.end()) return inlet.state_at;
+      }
+    }
   }
   return std::nullopt;
 }
@@ -71,8 +97,17 @@ std::vector<WiredAxis> wired_axes(const Program& program) {
   if (program.twins().empty()) return axes;
   for (const PlacedAxis& axis : axes_of(program)) {
     const auto of = [&](std::string_view member) { return address_of(program, axis, member); };
-    if (const auto position = of("Position"))
-      axes.push_back({axis.name, *position, of("ControlWord"), of("StatusWord"), of("IoStatus")});
+    const auto position = of("Position");
+    if (!position) continue;
+    const auto at = [&](std::string_view member) { return place_of(axis, member); };
+    axes.push_back({axis.name,
+                    *position,
+                    of("ControlWord"),
+                    of("StatusWord"),
+                    of("IoStatus"),
+                    {at("Addresses").value(), at("IsHeard").value(), at("AbsoluteEncoder").value(),
+                     at("IsInterrupted")},
+                    link_state_of(program, axis, *position)});
   }
   return axes;
 }

@@ -1,5 +1,5 @@
-// Two bits of the image's first line tell a program's axes that a scan has not run the program. Its
-// time stood still meanwhile, so nothing else would.
+// Two bits of the image's first line tell a program's axes that it has not run for a while, or
+// begins anew with a prescan. Its time stood still meanwhile, so nothing else would.
 #pragma once
 
 #include "st/calendar.hpp"

@@ -13,6 +13,8 @@ inline constexpr std::string_view kPrescanSuffix = " (prescan)";
 inline constexpr std::string_view kLogixInputs = "__Inputs";
 /// A DINT that UID raises and UIE lowers. No slice ends while it is above 0.
 inline constexpr std::string_view kLogixHolds = "__Logix:Holds";
+/// A BOOL that is TRUE from the start of a fault routine until that has cleared its fault.
+inline constexpr std::string_view kLogixFaulted = "__Logix:Faulted";
 /// The one that copies tags to their outputs, after all tasks.
 inline constexpr std::string_view kLogixOutputs = "__Outputs";
 

@@ -12,6 +12,8 @@
 #include "st/image/tags.hpp"
 #include "st/image/variables.hpp"
 #include "st/input_differences.hpp"
+#include "st/kept_scan.hpp"
+#include "st/prescan.hpp"
 #include "st/presses.hpp"
 #include "st/runtime/native_code.hpp"
 #include "st/study.hpp"
@@ -162,6 +164,9 @@ class CompiledProgram final : public Program {
     return parse_tag(tag, text);
   }
 
+  [[nodiscard]] bool has_faulted_routine(ByteView image) const {
+    return faulted_flag_ != nullptr && image[faulted_flag_->offset] != 0;
+  }
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] const Meanings& meanings() const { return meanings_; }
   [[nodiscard]] const ImagePlan& plan() const { return plan_; }
@@ -294,6 +299,7 @@ class CompiledProgram final : public Program {
   std::string layout_;
   std::uint32_t step_budget_;
   bool marks_writes_;
+  const Variable* faulted_flag_ = module_->globals.find(kLogixFaulted);
   std::uint64_t fingerprint_ = 0;
   mutable WarmRestarts warm_restarts_{*this};
 };
@@ -339,6 +345,11 @@ std::vector<Source> Origin::read_again() const {
 std::span<const TaskQueue> task_queues(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr ? compiled->plan().task_queues : std::span<const TaskQueue>();
+}
+
+bool keeps_faulted_scan(const Program& program, ByteView image) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr && compiled->has_faulted_routine(image);
 }
 
 std::optional<std::uint32_t> late_mark_of(const Program& program) {

@@ -45,12 +45,38 @@ TEST_F(Block, IsAbortedByAnotherOrWaitsForIt) {
   EXPECT_EQ(outputs("Move"), "0 0 0 1 0");
   rig_.execute("OfX.Shift", "Distance=-5 Velocity=100 BufferMode=mcBuffered");
   EXPECT_EQ(outputs("Shift"), "0 1 0 0 0");
-  rig_.execute("OfX.Halt", "BufferMode=mcBuffered");
-  EXPECT_EQ(rig_.get("OfX.Halt.", "Error ErrorID"), "1 28681");
+  rig_.execute("OfX.Turn", "Velocity=100 BufferMode=mcBuffered");
+  EXPECT_EQ(rig_.get("OfX.Turn.", "Error ErrorID"), "1 28681");
   rig_.until("OfX.Move2.Done");
   EXPECT_EQ(rig_["X.SetPosition"], 20);
   rig_.until("OfX.Shift.Done");
   EXPECT_NEAR(rig_["X.SetPosition"], 15, 1e-12);
+}
+
+TEST_F(Block, ThatWaitsGoesBeforeOneThatIsBufferedAsThePresentOneEnds) {
+  const auto program = compile_text(R"(PROGRAM Main
+    VAR
+      X : AXIS_REF_VIRTUAL := (Acceleration := 1.0E4, Deceleration := 1.0E4);
+      Power : MC_Power; A, B, C : MC_MoveAbsolute := (Velocity := 100.0, BufferMode := mcBuffered);
+    END_VAR
+    Power(Axis := X, Enable := TRUE);
+    A(Axis := X, Execute := Power.Status, Position := 10.0);
+    B(Axis := X, Execute := Power.Status, Position := 30.0);
+    C(Axis := X, Execute := A.Done);
+    END_PROGRAM)");
+  Rig rig(program);
+  rig.until("C.Done");
+  EXPECT_EQ(rig.get("", "B.Done X.SetPosition"), "1 0.0");
+}
+
+TEST_F(Block, ARoundingErrorAtTheEndOfAMoveIsNoDirection) {
+  rig_.set("OfX.Power.", "EnableNegative=0");
+  // Its last velocity comes out as -1.8e-15.
+  rig_.execute("OfX.Shift", "Distance=1 Velocity=500 Acceleration=500 Deceleration=500 Jerk=50000");
+  rig_.until("OfX.Shift.Done");
+  rig_.execute("OfX.Turn", "Velocity=100 Direction=mcCurrentDirection");
+  rig_.until("OfX.Turn.InVelocity");
+  EXPECT_EQ(rig_["X.SetVelocity"], 100);
 }
 
 TEST_F(Block, ThatIsRefusedLeavesTheMotionAlone) {

@@ -105,6 +105,27 @@ TEST_F(Coupling, ASlaveThatIsOffItsCamRampsInOrIsRefused) {
   EXPECT_NEAR(rig_["X.SetPosition"], cam(rig_["M.SetPosition"] + 10) + 3, 1e-10);
 }
 
+TEST_F(Coupling, ASlaveIsStillOnARisingCamAfterSomeCycles) {
+  rig_.execute("OfX.Select");
+  rig_.execute("OfX.Cam");
+  rig_.execute("OfM.Move", "Position=1100 Velocity=1000");
+  rig_.until("OfM.Move.Done");
+  rig_.execute("OfX.Halt");
+  rig_.execute("OfX.Cam");
+  rig_.scan(10);
+  EXPECT_EQ(rig_.get("OfX.Cam.", "InSync Error"), "1 0");
+  EXPECT_NEAR(rig_["X.SetPosition"], cam(1100), 1e-9);
+}
+
+TEST_F(Coupling, AnOrderWaitsForASingleCamThatItsMasterHasYetToReach) {
+  rig_.execute("OfX.Select", "Periodic=0");
+  rig_.execute("OfX.Cam", "MasterOffset=-100");
+  rig_.execute("OfX.Move", "Position=0 Velocity=100 BufferMode=mcBuffered");
+  rig_.execute("OfM.Turn", "Velocity=500");
+  rig_.until("OfX.Move.Active");
+  EXPECT_NEAR(rig_["M.SetPosition"], 301, 1.01);
+}
+
 TEST_F(Coupling, ATableThatIsSpoiltStopsTheSlaveWithNoJump) {
   rig_.set("X.", "MaxVelocity=200");
   rig_.execute("OfM.Turn", "Velocity=100");

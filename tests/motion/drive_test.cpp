@@ -60,6 +60,7 @@ TEST_F(Drive, RidesThroughAMissedPeriodAndTheWrapOfItsCounter) {
   EXPECT_EQ(rig_.drives.tally.damage, 0U);
 
   // In 4,400 s, which the drive is told of in steps, its 32 bits go round.
+  rig_.set("D.", "MaxLag=200000");
   Bytes& inputs = rig_.inputs.emplace(Bytes{0x27, 0, 8, 0, 0, 0, 0, 0});
   for (int round = 0; round < 44; ++round) {
     const auto position = static_cast<std::int32_t>(rig_["D.Drive.TargetPosition"]);
@@ -104,6 +105,7 @@ TEST_F(Drive, ThatRebootsIsNoLongerHomed) {
 
 TEST_F(Drive, FaultsOnAFollowingErrorAndIsReset) {
   run();
+  rig_.set("D.", "MaxLag=100");  // More than the drive takes.
   rig_.miss(kPeriod * 10);
   rig_.scan(2);
   EXPECT_EQ(rig_.drives.tally.damage, 1U);

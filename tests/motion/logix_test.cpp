@@ -138,6 +138,37 @@ TEST_F(Logix, JogsOnlyWithTheServoOnAndStopsByItsType) {
   EXPECT_EQ(rig_["S.ServoActionStatus"], 0);
 }
 
+TEST(LogixAxis, ThatWasVirtualWaitsForAServoOnAndObeysAServoOff) {
+  const auto of_type = [](const std::string& type, st::CompileOptions options) {
+    const l5x::Project export_of_it{
+        .tags = axis("S", type, "") + l5x::tags("on,off:BOOL c:MOTION_INSTRUCTION:3"),
+        .routines = l5x::ladder({"XIC(on)MAFR(S,c[0])MSO(S,c[1])", "XIC(off)MSF(S,c[2])"})};
+    return compile_text(export_of_it.text(), std::move(options));
+  };
+  const auto with_drive =
+      of_type("AXIS_CIP_DRIVE", {.dialect = {.wired_tags = {{"S.Drive.ControlWord", "%QW0"},
+                                                            {"S.Drive.Mode", "%QB2"},
+                                                            {"S.Drive.TargetPosition", "%QD4"},
+                                                            {"S.Drive.StatusWord", "%IW0"},
+                                                            {"S.Drive.ModeDisplay", "%IB2"},
+                                                            {"S.Drive.Position", "%ID4"}}}});
+  for (const bool is_restarted : {false, true}) {
+    Rig rig(of_type("AXIS_VIRTUAL", {}), {8});
+    rig.until("S.ServoActionStatus");
+    rig.change_to(with_drive, is_restarted);
+    const auto is_on_after = [&](const std::string& values) {
+      rig.set("", values);
+      rig.scan(50);
+      return rig["S.ServoActionStatus"] != 0;
+    };
+    EXPECT_FALSE(is_on_after("on=0"));
+    EXPECT_TRUE(is_on_after("on=1"));
+    EXPECT_FALSE(is_on_after("off=1"));
+    rig.change_to(of_type("AXIS_VIRTUAL", {}));
+    EXPECT_TRUE(is_on_after("on=0"));
+  }
+}
+
 TEST_F(Logix, AfterATripNeedsAResetAndAnotherServoOn) {
   switch_on();
   pulse(kJog);

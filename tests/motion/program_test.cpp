@@ -129,6 +129,26 @@ TEST(Change, OfTheProgramKeepsEveryAxisOnItsPathButARestartDoesNot) {
             "0.0 mcStandstill 0 0");
 }
 
+TEST(Change, ToTheLibraryOfTheNewestRulesKeepsEveryAxisOnItsPath) {
+  const std::vector<std::string> files{"examples/rotary/filler.st", "examples/rotary/drives.st"};
+  const auto old = compile_files(files, {.dialect = {.rules = Level::k0_8}});
+  const auto corrected = compile_files(files);
+  // Some of these moments are in homing, and some in the ramps that follow it.
+  for (const int moment : {20, 60, 110, 170, 300, 777}) {
+    Rig steady(old, {8, 8, 8, 8, 8});
+    Rig changed(old, {8, 8, 8, 8, 8});
+    steady.scan(1500);
+    changed.scan(moment);
+    EXPECT_THAT(changed.losses_in_change_to(*corrected), IsEmpty());
+    changed.change_to(corrected);
+    changed.scan(1500 - moment);
+    const std::string tags = "Now Faults Bottles Carousel.SetPosition CapFeeder.SetPosition";
+    EXPECT_EQ(changed.get("", tags), steady.get("", tags)) << moment;
+    EXPECT_EQ(changed.get("", "Now Faults"), "Producing 0");
+    EXPECT_EQ(changed.drives.tally.damage, 0U);
+  }
+}
+
 TEST(Change, ThatGivesAnAxisAnotherDriveMovesNeither) {
   const auto wired = [](int of_a, int of_b) {
     std::string text = program_of(

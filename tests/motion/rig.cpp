@@ -173,6 +173,17 @@ void Rig::prescan() {
   }
 }
 
+void Rig::restore(ByteView earlier) {
+  st::warm_restart(*program_, *program_).apply(earlier, image_, nullptr);
+}
+
+std::vector<std::string> Rig::losses_in_change_to(const st::Program& program) const {
+  Bytes image(program.initial_image().begin(), program.initial_image().end());
+  std::vector<std::string> losses;
+  st::plan_online_change(*program_, program).apply(image_, image, &losses);
+  return losses;
+}
+
 void Rig::change_to(std::shared_ptr<const st::Program> program, bool warm) {
   Bytes image(program->initial_image().begin(), program->initial_image().end());
   if (warm) {

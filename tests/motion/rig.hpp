@@ -54,6 +54,10 @@ class Rig {
   void prescan();
   /// As in a deploy, or with `warm` as in a start from disk.
   void change_to(std::shared_ptr<const st::Program> program, bool warm = false);
+  /// Puts back the retained values of an earlier image of this program.
+  void restore(ByteView earlier);
+  /// The values that a deploy would name as lost.
+  [[nodiscard]] std::vector<std::string> losses_in_change_to(const st::Program& program) const;
 
   [[nodiscard]] ByteView image() const { return image_; }
   [[nodiscard]] ByteView image_before_scan() const { return before_; }

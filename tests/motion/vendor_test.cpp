@@ -64,6 +64,18 @@ TEST(TwinCat, EndsAtVelocityAndStaysBusyInAStop) {
   EXPECT_EQ(rig.get("", "Stop.Busy Gear.Busy X.Status.Coupled"), "0 0 1");
 }
 
+TEST(TwinCat, AStopHoldsThoughItsExecuteBouncesWhileItBrakes) {
+  Rig rig(compile_text(kTwinCat));
+  rig.until("Stands");
+  rig.execute("Turn", "Velocity=100");
+  rig.until("Turn.InVelocity");
+  rig.execute("Stop");
+  rig.execute("Stop");
+  rig.until("Stop.Done");
+  rig.execute("Turn");
+  EXPECT_EQ(rig.get("", "Stop.Done Turn.Error X.State"), "1 1 mcStopping");
+}
+
 TEST(TwinCat, JogsByItsMode) {
   Rig rig(compile_text(kTwinCat));
   rig.until("Stands");

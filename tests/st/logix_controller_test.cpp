@@ -2,6 +2,7 @@
 // manuals 1756-PM014 (faults), PM009 (FBD), RM003 (MSG and GSV) and RM006 (process blocks).
 #include <cmath>
 
+#include "st/carry_plan.hpp"
 #include "st/logix_export.hpp"
 #include "st/machine.hpp"
 
@@ -115,6 +116,114 @@ TEST(LogixFaults, TheProgramsOwnRoutineComesFirstAlsoFromAnAddOn) {
   EXPECT_THAT(machine.scan(), HasSubstr("MOV(1,Own[At])"));
 }
 
+TEST(LogixFaults, AClearedFaultEndsTheAddOnsThatItIsIn) {
+  const std::string outer =
+      "<AddOnInstructionDefinition Name='Outer'><Parameters>" +
+      tags("At:DINT", "Parameter", "Usage='Input' Required='true'") +
+      tags("Tried:BOOL", "Parameter", "Usage='InOut'") +
+      tags("Runs:DINT", "Parameter", "Usage='Output' Required='true'") +
+      "</Parameters><LocalTags>" + tags("Inner:Pick", "LocalTag") + "</LocalTags><Routines>" +
+      ladder({"OTL(Tried)ADD(Runs,1,Runs)", "Pick(Inner,At)", "ADD(Runs,10,Runs)"}, "Logic") +
+      "</Routines></AddOnInstructionDefinition>";
+  const std::string text =
+      handled(ladder({"Outer(o,i,Go,x)OTE(Out)", "ADD(list[0],1,list[0])"}), kPick + outer);
+  Machine machine(with(text, "<Tags><Tag Name='r'", "<Tags>" + tags("o:Outer") + "<Tag Name='r'"));
+  machine.set("Clears", "TRUE");
+  EXPECT_EQ(machine.trace("i", "1", "Out"), "1");
+  machine.set("Go", "FALSE");
+  EXPECT_EQ(machine.trace("i", "2", "Out"), "0");
+  EXPECT_EQ(machine.get_all("Count o.Runs x Go list[0]"), "1 12 11 TRUE 2");
+}
+
+TEST(LogixFaults, TheRoutinesRunJustWhereAProjectWithNoneFaults) {
+  // Each of u, v and w is a subscript.
+  const std::vector<std::string> instructions{"XIC(bits[u])",
+                                              "XIO(list[u].[v])",
+                                              "OTE(bits[u])",
+                                              "OTL(list[u].[v])",
+                                              "OTU(bits[u])",
+                                              "ONS(bits[u])",
+                                              "OSR(bits[u],list[v].1)",
+                                              "OSF(bits[u],list[v].1)",
+                                              "EQU(list[u],list[v])",
+                                              "LES(u,4)GRT(list[u],list[v])",
+                                              "[LES(u,4)EQU(list[u],0),NEQ(list[v],0)]",
+                                              "LIM(list[u],list[v],list[w])",
+                                              "MEQ(list[u],list[v],list[w])",
+                                              "CMP(u < 4 && list[u] = 0 || list[v] = 0)",
+                                              "MOV(list[list[u]],grid[v,w])",
+                                              "CLR(list[u])",
+                                              "CPT(list[u],list[v]*2+list[w])",
+                                              "ADD(list[u],list[v],list[w])",
+                                              "NEG(list[u],list[v])",
+                                              "AND(list[u],list[v],list[w])",
+                                              "MVM(list[u],list[v],list[w])",
+                                              "BTD(list[u],0,list[v],0,list[w])",
+                                              "SWPB(list[u],REVERSE,list[v])",
+                                              "TON(timers[u],?,?)",
+                                              "CTU(counters[u],?,?)",
+                                              "RES(timers[u])",
+                                              "COP(list[u],list[v],list[w])",
+                                              "FLL(list[u],list[v],list[w])",
+                                              "SIZE(list[u],0,list[v])",
+                                              "FFL(list[u],list[v],files[w],?,?)",
+                                              "FFU(list[u],list[v],files[w],?,?)",
+                                              "BSL(list[u],files[v],bits[w],?)",
+                                              "FAL(files[u],?,?,ALL,list[v],list[w]+1)",
+                                              "FSC(files[u],?,?,ALL,list[v]=list[w])",
+                                              "AVE(list[u],0,list[v],files[w],?,?)",
+                                              "SQI(list[u],255,list[v],files[w],?,?)",
+                                              "SQO(list[u],255,list[v],files[w],?,?)",
+                                              "SQL(list[0],list[v],files[w],?,?)",
+                                              "CONCAT(texts[u],texts[v],texts[w])",
+                                              "DTOS(list[u],texts[v])",
+                                              "GSV(FaultLog,,MinorEvents,list[u])",
+                                              "JSR(Sub,1,list[u],list[v])",
+                                              "FOR(Idle,list[u],0,list[v],1)",
+                                              "Pick(picks[u],list[v])"};
+  std::vector<std::string> calls;
+  std::string routines = ladder({"SBR(x)RET(list[w])"}, "Sub") + ladder({"NOP()"}, "Idle");
+  for (const std::string& instruction : instructions) {
+    calls.push_back(fmt::format("EQU(which,{0})JSR(R{0},0)", calls.size()));
+    routines +=
+        ladder({"XIC(Go)" + instruction + "OTE(Out)"}, fmt::format("R{}", calls.size() - 1));
+  }
+  const std::string text =
+      with(handled(ladder(calls) + routines, kPick), "<Tags><Tag Name='r'",
+           "<Tags>" +
+               tags("which,u,v,w:DINT bits:BOOL:32 timers:TIMER:4 counters:COUNTER:4 "
+                    "files:CONTROL:4 texts:STRING:4 picks:Pick:4") +
+               "<Tag Name='grid' DataType='DINT' Dimensions='2 3'/><Tag Name='r'");
+  Machine with_routine(text);
+  Machine with_none(with(text, " MajorFaultProgram='H'", ""));
+  const auto run = [](Machine& machine, std::size_t which, const char* subscript, const char* bad,
+                      const char* rung) {
+    const ByteView initial = machine.program().initial_image();
+    machine.image().assign(initial.begin(), initial.end());
+    machine.set("Clears", "TRUE");
+    machine.set("which", std::to_string(which));
+    machine.set("files[0].LEN", "2");
+    EXPECT_EQ(machine.scan(), "");
+    machine.set("files[0].POS", "1");
+    machine.set(subscript, bad);
+    machine.set("Go", rung);
+    return machine.scan();
+  };
+  int faults = 0;
+  for (std::size_t which = 0; which < instructions.size(); ++which) {
+    for (const char* subscript : {"u", "v", "w"}) {
+      for (const auto& [bad, rung] : {std::pair("99", "FALSE"), {"99", "TRUE"}, {"-9", "TRUE"}}) {
+        SCOPED_TRACE(fmt::format("{}, {} = {}, {}", instructions[which], subscript, bad, rung));
+        const bool has_fault = !run(with_none, which, subscript, bad, rung).empty();
+        EXPECT_EQ(run(with_routine, which, subscript, bad, rung), "");
+        EXPECT_EQ(with_routine.get("Count"), has_fault ? "1" : "0");
+        faults += static_cast<int>(has_fault);
+      }
+    }
+  }
+  EXPECT_GT(faults, 180);
+}
+
 TEST(LogixFaults, AnotherTaskCannotClearTheFaultOfALongRoutine) {
   const auto with_own = [](const std::string& text, std::string_view name) {
     return with(text, fmt::format("<Program Name='{}'", name),
@@ -202,6 +311,21 @@ TEST(LogixMessages, OneWithNoPeerWaitsAndThenFails) {
   machine.set("m:Message.Connected", "TRUE");
   EXPECT_EQ(machine.trace("Go", "FALSE TRUE TRUE", "m.ER"), "1 0 0");
   EXPECT_EQ(machine.get_all("m.DN m.ERR m:Message.Request"), "TRUE 0 2.5");
+}
+
+TEST(LogixMessages, WhatAWriteHasDeliveredOutlastsARestartAndNeedsAWayOut) {
+  Machine machine(
+      messaging("MessageType='CIP Data Table Write' RequestedLength='1' LocalElement='Level'"));
+  const Program& program = machine.program();
+  EXPECT_THAT(program.unwired_inputs(), ElementsAre("m:Message.Connected"));
+  EXPECT_THAT(program.warnings(), ElementsAre(HasSubstr("m:Message.Request")));
+  machine.set("Level", "2.5");
+  machine.set("m:Message.Connected", "TRUE");
+  EXPECT_EQ(machine.trace("Go", "TRUE TRUE FALSE", "m.DN"), "0 1 1");
+  Bytes restarted(program.initial_image().begin(), program.initial_image().end());
+  warm_restart(program, program).apply(machine.image(), restarted, nullptr);
+  machine.image() = restarted;
+  EXPECT_EQ(machine.trace("Level", "9", "m:Message.Request"), "2.5");
 }
 
 // 1756-RM003N, "MESSAGE Structure", page 157, and 1756-PM012, chapter 1, page 11.
@@ -609,6 +733,29 @@ TEST(LogixParts, ASafetyTaskIsLeftOutByNameAndItsTagsBecomeInputs) {
   EXPECT_THAT(compile_text(text, {.dialect = {.left_out = {"safe"}}})->unwired_inputs(),
               ElementsAre("Guarded", "Program:S.Public"));
   EXPECT_THAT(errors_of(text, {.dialect = {.left_out = {"T"}}}), HasSubstr("no safety task"));
+}
+
+TEST(LogixParts, TheOutputOfASafetyConnectionIsAnInput) {
+  const auto reading = [](std::string_view type) {
+    return compile_text(Project{
+        .tags = tags("Run:BOOL"),
+        .routines = ladder({"XIC(Guard:O.On)OTE(Run)"}),
+        .modules =
+            fmt::format("<Module Name='Guard'><Communications><Connections><Connection Type='{}'>"
+                        "<OutputTag><Data Format='Decorated'><Structure DataType='AB:Guard:O:0'>"
+                        "<DataValueMember Name='On' DataType='BOOL' Value='1'/></Structure></Data>"
+                        "</OutputTag></Connection></Connections></Communications></Module>",
+                        type)}
+                            .text());
+  };
+  EXPECT_THAT(reading("SafetyOutput")->unwired_inputs(), ElementsAre("Guard:O.On"));
+  EXPECT_THAT(reading("Output")->unwired_inputs(), IsEmpty());
+}
+
+TEST(LogixParts, ASafetyProgramIsRefusedByItselfToo) {
+  const std::string text = part({tags("n:DINT"), ladder({"ADD(n,1,n)"})});
+  EXPECT_THAT(errors_of(with(text, "<Program Name='P'", "<Program Class='Safety' Name='P'")),
+              HasSubstr("a safety program is not supported"));
 }
 
 }  // namespace

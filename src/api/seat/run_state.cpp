@@ -9,6 +9,7 @@
 #include "api/seat/former_hosts.hpp"
 #include "api/seat/off_couplers.hpp"
 #include "api/warm_restart.hpp"
+#include "st/kept_scan.hpp"
 #include "st/links.hpp"
 #include "st/prescan.hpp"
 #include "wire/patch.hpp"
@@ -111,10 +112,12 @@ client::Reply clear_fault(SeatVisit& visit) {
   const client::Reply reply =
       visit.change(warm_restart_patches(visit.loaded(), image), RunCommand::run);
   if (visit.repeated()) return saying(reply, describe_repeat(visit));
-  return saying(reply,
-                fmt::format("Restarted after the fault at {}. Retained variables are as before "
-                            "the scan that faulted. All others have their initial values.{}",
-                            fault, advice_on_stop(visit)));
+  const char* const kept = st::keeps_faulted_scan(visit.program(), image)
+                               ? "as the fault routine left them"
+                               : "as before the scan that faulted";
+  return saying(reply, fmt::format("Restarted after the fault at {}. Retained variables are {}. "
+                                   "All others have their initial values.{}",
+                                   fault, kept, advice_on_stop(visit)));
 }
 
 /// Logix runs its prescan on entering Run mode, so that no sealed-in coil starts a motor unasked.

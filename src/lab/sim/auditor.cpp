@@ -56,7 +56,7 @@ void Auditor::reached(std::uint32_t host, std::uint32_t controller, replica::Mil
 
 void Auditor::scanned(const replica::ScanInput& input) {
   const auto [before, time] = std::exchange(times_[input.controller], {input.scan, input.time});
-  require(input.ran || before != input.previous || input.time == time,
+  require(input.has_programs_work() || before != input.previous || input.time == time,
           "a program's time went on while it was halted");
   const Change none{input.edition, input.edition};
   Change& last = changes_.try_emplace(input.controller, none).first->second;

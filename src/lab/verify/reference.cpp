@@ -380,11 +380,13 @@ void Reference::run_scan(const Reported& reported) {
   judge_forces(scan);
   inputs_.note_differences(image_);
   replica::apply_forces(scan.forces, image_, [](Region) {});
-  if (scan.ran) empty_overridden_queues(program, case_.io(), case_.couplers(), scan, image_);
-  const st::Fault fault =
-      scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
+  if (scan.has_programs_work())
+    empty_overridden_queues(program, case_.io(), case_.couplers(), scan, image_);
+  const st::Fault fault = scan.has_programs_work()
+                              ? program.scan(image_.data(), scan.time, marks_.data())
+                              : st::Fault{};
   if (!scan.ran) st::pass_over_scan(image_);
-  if (fault) {
+  if (fault && !scan.is_kept) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
                 describe(scan.scan), program.describe(fault));
   }

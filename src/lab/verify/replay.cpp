@@ -106,7 +106,7 @@ struct History {
   std::set<ScanId> released;
 };
 
-/// False if the program faults, which the recorded scan did not.
+/// False if the program faults and the recorded scan did not, or the other way round.
 bool run_scan(const st::Program& program, const record::Scanned& scan, Bytes& image, Bytes& marks) {
   const ByteSpan inputs = ByteSpan(image).subspan(program.inputs().offset, program.inputs().size);
   if (scan.inputs.size() > inputs.size()) return false;
@@ -115,7 +115,9 @@ bool run_scan(const st::Program& program, const record::Scanned& scan, Bytes& im
       [&](ByteView patches) { wire::apply_patches(patches, image, [](Region) {}); });
   wire::apply_patches(scan.linked, image, [](Region) {});
   replica::apply_forces(scan.forces, image, [](Region) {});
-  if (scan.ran && program.scan(image.data(), scan.time, marks.data())) return false;
+  const bool faults =
+      scan.has_programs_work() && program.scan(image.data(), scan.time, marks.data());
+  if (faults != scan.is_kept) return false;
   if (!scan.ran) st::pass_over_scan(image);
   replica::apply_forces(scan.forces, image, [](Region) {});
   return true;
@@ -186,7 +188,7 @@ Replayed run_chain(const History& history, const Subject& subject,
     }
     const st::Program& program = edition->program();
     marks.resize(image.size() / st::kLineBytes + 1);
-    if (same && scan->ran)
+    if (same && scan->has_programs_work())
       empty_overridden_queues(program, map, map.driven_by(edition->loaded.rewired), *scan, image);
     same = same && run_scan(program, *scan, image, marks);
     for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;

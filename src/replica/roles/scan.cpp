@@ -4,20 +4,29 @@
 #include "replica/calls/press_marks.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
+#include "replica/io/axis_breaks.hpp"
 #include "replica/io/overridden_inputs.hpp"
 #include "replica/roles/long_scan.hpp"
 #include "replica/roles/pace.hpp"
 #include "replica/roles/time_of_day.hpp"
 #include "st/halt_mark.hpp"
+#include "st/kept_scan.hpp"
 #include "st/task_runs.hpp"
 
 namespace vplc::replica {
 namespace {
 
+/// Whether the program's time stands still for the periods that were missed.
+bool was_lost(const Timing& timing, const ScanInput& input) {
+  return timing.period * std::int64_t{input.missed} > timing.abandonment;
+}
+
 /// Writes everything that the scan depends on into the image.
-void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input) {
+void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input,
+                      AxisBreaks& breaks) {
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
+  breaks.begin();
   CouplerSet removed = 0;
   std::optional<std::uint32_t> widened_from;
   if (!clients.empty()) {
@@ -32,6 +41,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
       image.set_unheard(image.unheard() | copy.samples.read_further(before, after));
     }
     removed = before.couplers & ~after.couplers;
+    breaks.exchanged = removed | (after.couplers & ~before.couplers);
   }
   copy.samples.put_back(image);
   if (removed != 0) copy.samples.unwire(image, removed);
@@ -48,6 +58,8 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   // A hold that came too late for the start of this run is followed by a stop.
   if ((ledger.stopped & kStoppedByOperator) != 0) [[unlikely]]
     image.set(ledger.obeyed, ledger.obeyed.with(copy.storage.start().holds.by_operator));
+  const Edition& edition = copy.context.edition_of(ledger);
+  if (edition.axes) breaks.note_roster(image.roster(), orders.roster, copy.tenure);
   image.set_roster(orders.roster);
   for (std::size_t seat = 0; seat < kMaxSeats; ++seat) {
     image.set(ledger.strikes[seat].last, copy.planner.strikes()[seat].last);
@@ -67,9 +79,13 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   input.valid = taken.valid;
   std::optional<std::uint32_t> late_mark;
   if (orders.hurries && !ledger.halted()) [[unlikely]]
-    late_mark = st::late_mark_of(*copy.context.edition_of(ledger).program);
+    late_mark = st::late_mark_of(*edition.program);
   input.writes = clients.apply_writes(image, devices, input.began, late_mark);
   if (exchange != nullptr) exchange->take(image, input);
+  if (was_lost(copy.context.timing, input)) [[unlikely]]
+    breaks.halt_all(image);
+  if (edition.axes) breaks.tell(*edition.axes, copy.context, image);
+  breaks.add_to(input.writes);
   copy.samples.note_differences(image);
   input.forces = force_bytes(ledger);
   input.ran = !ledger.halted();
@@ -97,7 +113,7 @@ void pass_time(Copy& copy, ScanInput& input, bool was_halted) {
   const Timing& timing = copy.context.timing;
   const Ledger& ledger = copy.ledger();
   const Duration missed = timing.period * std::int64_t{input.missed};
-  Duration paused = was_halted || missed > timing.abandonment ? missed : Duration();
+  Duration paused = was_halted || was_lost(timing, input) ? missed : Duration();
   if (!input.ran) paused = missed + timing.period;
   input.time = ledger.time + timing.period + missed - paused;
   copy.image.set(ledger.time, input.time);
@@ -160,8 +176,9 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   schedule_next_scan(copy, now);
   copy.beat = copy.due;
   const bool was_halted = ledger.halted();
+  AxisBreaks breaks;
   if (context.devices != nullptr) context.devices->begin_scan(image, input, orders.joining);
-  take_input_image(copy, clients, orders, input);
+  take_input_image(copy, clients, orders, input, breaks);
   pass_time(copy, input, was_halted);
   const Edition& edition = context.edition_of(ledger);
   const st::Program& program = *edition.program;
@@ -186,17 +203,22 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     fault = context.exchange->rehearse(image);
   }
   context.services.platform.program_ended();
-  if (!program.marks_writes()) image.mark({0, static_cast<std::uint32_t>(image.program().size())});
+  input.is_kept = fault && input.ran && st::keeps_faulted_scan(program, image.program());
+  if (!program.marks_writes() || input.is_kept)
+    image.mark({0, static_cast<std::uint32_t>(image.program().size())});
   if (fault) {
-    // Half a scan would leave retained values that belong to no scan at all.
-    image.undo();
-    take_input_image(copy, clients, orders, input);
+    if (!input.is_kept) {
+      // Half a scan would leave retained values that belong to no scan at all.
+      image.undo();
+      take_input_image(copy, clients, orders, input, breaks);
+      input.ran = false;
+      input.calendar.reset();
+      pass_time(copy, input, was_halted);
+    }
     image.set(ledger.fault_kind, fault.kind);
     image.set(ledger.fault_site, fault.site);
     image.set(ledger.stop_mark, stop_mark_from(ledger.stop_mark ^ now.time_since_epoch().count()));
     input.ran = false;
-    input.calendar.reset();
-    pass_time(copy, input, was_halted);
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
   if (!input.ran && st::pass_over_scan(image.program())) image.mark({0, st::kLineBytes});

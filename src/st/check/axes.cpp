@@ -18,6 +18,10 @@ enum class Wiring : std::uint8_t { none, encoder, cyclic_position, cyclic_veloci
 /// The addresses of a drive's members, by their names.
 using Wires = std::map<std::string, std::uint32_t>;
 
+/// MC_DRIVE has a bit for each of these in `Inputs`.
+constexpr std::array kOptionalInputs{"StatusWord",  "ModeDisplay", "IoStatus",
+                                     "ProbeStatus", "ProbeRising", "ProbeFalling"};
+
 void collect(const Expression& place, std::vector<Expression>& axes) {
   const Type& type = *place.type;
   if (!holds_axes(type)) return;
@@ -57,12 +61,17 @@ Integer scans_of_first_runs(const Module& module, const Expression& axis) {
   return last_phase + 1;
 }
 
+bool is_declared_virtual(const Expression& axis) {
+  for (const Type* type = axis.type; type != nullptr; type = type->base) {
+    if (upper(type->name).starts_with(kVirtualAxisType)) return true;
+  }
+  return false;
+}
+
 Wiring wiring_of(const Expression& axis, const Wires& wired, Diagnostics& diagnostics) {
   const std::string name = name_of_place(axis);
   const Position position = declaration_of(axis);
-  bool is_virtual = false;
-  for (const Type* type = axis.type; type != nullptr; type = type->base)
-    is_virtual |= upper(type->name).starts_with(kVirtualAxisType);
+  const bool is_virtual = is_declared_virtual(axis);
   if (wired.empty() && !is_virtual) {
     diagnostics.note_unwired(name);
     const std::string way =
@@ -107,6 +116,13 @@ Integer addresses_of(const Wires& wired) {
   return all;
 }
 
+Integer optional_inputs_in(const Wires& wired) {
+  Integer bits = 0;
+  for (std::size_t at = 0; at < kOptionalInputs.size(); ++at)
+    bits |= wired.contains(kOptionalInputs[at]) ? 1U << at : 0;
+  return bits;
+}
+
 /// The values are for the method's first variables.
 Statement call(Module& module, const Expression& axis, std::string_view name,
                std::vector<Expression> values = {}) {
@@ -141,7 +157,7 @@ void refuse_copy_of_axes(const Type& type, Position position) {
     fail(position, "an axis cannot be copied; pass it as a VAR_IN_OUT or a REFERENCE TO");
 }
 
-void connect_axes(Module& module, Diagnostics& diagnostics) {
+void connect_axes(Module& module, Level rules, Duration period, Diagnostics& diagnostics) {
   const auto is_of_axes = [](const Pou& pou) { return pou.standard && pou.name == kAxisType; };
   if (std::ranges::none_of(module.pous, is_of_axes)) return;
   diagnostics.throw_if_any();
@@ -156,6 +172,11 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
     }
   }
   if (axes.empty()) return;
+  if (rules >= Level::k0_9) {
+    diagnostics.note_new_rule(Level::k0_9, declaration_of(axes.front()),
+                              "stops and slaves now brake in time for an axis's limits, and an "
+                              "absolute cam counts the rise of its earlier cycles");
+  }
   std::map<std::string, Wires> wired;
   for (const auto& [place, located] : module.wires) {
     if (place.op != Op::member || place.operands[0].op != Op::member) continue;
@@ -178,12 +199,19 @@ void connect_axes(Module& module, Diagnostics& diagnostics) {
     diagnostics.attempt([&] {
       const Wires& wires = wired[name_of_place(axis)];
       const Wiring wiring = wiring_of(axis, wires, diagnostics);
-      before.push_back(call(
-          module, axis, "Sense",
-          list_of(make_constant(byte, {static_cast<Integer>(wiring)}, position),
-                  make_constant(elementary("ULINT"), {addresses_of(wires)}, position), was_halted,
-                  make_constant(elementary("DINT"), {scans_of_first_runs(module, axis)}, position),
-                  with(with(bits, "AND", kMidFirstRun), "<>", 0))));
+      const auto constant = [&](const char* type, Integer value) {
+        return make_constant(elementary(type), {value}, position);
+      };
+      std::vector<Expression> facts = list_of(constant("BYTE", static_cast<Integer>(wiring)),
+                                              constant("ULINT", addresses_of(wires)), was_halted,
+                                              constant("DINT", scans_of_first_runs(module, axis)),
+                                              with(with(bits, "AND", kMidFirstRun), "<>", 0));
+      if (rules >= Level::k0_9) {
+        facts.push_back(constant("BYTE", optional_inputs_in(wires)));
+        facts.push_back(constant("LTIME", period.count()));
+        facts.push_back(constant("BOOL", is_declared_virtual(axis) ? 1 : 0));
+      }
+      before.push_back(call(module, axis, "Sense", std::move(facts)));
     });
   }
   before.push_back(assign(

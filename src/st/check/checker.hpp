@@ -382,6 +382,7 @@ class Checker {
   /// Null outside a survey.
   std::shared_ptr<GapFinder> gaps_;
   Dialect dialect_;
+  Duration period_{};
   TextUses text_uses_;
   bool keeps_every_eno_ = false;
   /// Set while the value is a client's, and not the program's own.

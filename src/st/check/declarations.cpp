@@ -133,6 +133,7 @@ Statement assign(Expression target, Expression value) {
 void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
                     const CompileOptions& options) {
   dialect_ = options.dialect;
+  period_ = options.period;
   Findings* const findings = diagnostics_.findings();
   if (findings != nullptr) gaps_ = std::make_shared<GapFinder>(*this, *findings);
   keeps_every_eno_ = reads_eno_as_member();

@@ -224,7 +224,7 @@ void Checker::connect_wires() {
         outputs.emplace_back(std::move(place), &located);
     });
   }
-  connect_axes(module_, diagnostics_);
+  connect_axes(module_, dialect_.rules, period_, diagnostics_);
   // The widest comes first, so that it does not cover a member that lies within it.
   std::ranges::stable_sort(outputs, std::greater{}, [](const auto& output) {
     return output.second->location.bit ? 0 : output.second->type->size;

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "st/embedded_motion.hpp"
+#include "st/embedded_motion_0_8.hpp"
 
 namespace vplc::st {
 namespace {
@@ -72,6 +73,22 @@ class Expander {
   std::string defined_;
 };
 
+/// Each file comes after those whose words in braces it uses.
+std::vector<std::string_view> files_of(Level rules, bool is_of_logix) {
+  if (rules < Level::k0_9) {
+    using namespace motion_0_8;
+    return {types_st,         profile_st,     coupling_st,
+            drive_st,         vendor_axes_st, is_of_logix ? logix_axes_st : "",
+            axis_st,          blocks_st,      switches_st,
+            twincat_blocks_st};
+  }
+  using namespace motion;
+  return {types_st,    profile_st,       coupling_st,
+          drive_st,    vendor_axes_st,   is_of_logix ? logix_axes_st : "",
+          checks_st,   axis_st,          blocks_st,
+          switches_st, twincat_blocks_st};
+}
+
 constexpr std::string_view kNeedsCommit =
     "motion is not supported by the rules of 0.7; give `vplc upgrade --commit` first";
 
@@ -102,9 +119,7 @@ std::string motion_library(const syntax::Tree& user, const Dialect& dialect,
   const bool is_of_twincat = is_qualified || std::ranges::count(tools, Tool::codesys) > 0;
   Expander library(is_of_codesys ? "codesys" : is_of_twincat ? "twincat" : "standard");
   for (const std::string_view file :
-       {motion::types_st, motion::profile_st, motion::coupling_st, motion::drive_st,
-        motion::vendor_axes_st, user.type_names.contains(kLogixMotion) ? motion::logix_axes_st : "",
-        motion::axis_st, motion::blocks_st, motion::switches_st, motion::twincat_blocks_st})
+       files_of(dialect.rules, user.type_names.contains(kLogixMotion)))
     library.add(file);
   return library.text();
 }

@@ -1,4 +1,5 @@
-// The motion library, which is the Structured Text in the folder `motion`.
+// The motion library, which is the Structured Text in the folder `motion`. The folder `motion_0_8`
+// has that of the rules of 0.8. It must never change, since its text is part of programs' ids.
 //
 // One text serves the names of the standard, of TwinCAT and of CODESYS, by these words:
 //

@@ -2,7 +2,7 @@
 //
 // A subroutine's parameters are tags of its program, so the caller copies them. Its FUNCTION gives
 // the number of the RET that ended it.
-#include "st/front/l5x/lowering.hpp"
+#include "st/front/l5x/faults.hpp"
 #include "st/front/l5x/values.hpp"
 
 namespace vplc::st::logix {
@@ -158,10 +158,15 @@ void Lowering::call_add_on(const logix::Scope& add_on) {
     const Value instance = tag(0, add_on.instance->name);
     std::vector<Expression> arguments{instance.code};
     Block afterwards;
+    // What it has written through its InOut parameters stays, even if a fault ends it.
+    Block written;
     for (std::size_t at = 1; at < texts().size(); ++at) {
       const std::string_view parameter = attribute(parameters[at - 1], "Name");
       if (const Tag* in_out = add_on.tags.find(parameter)) {
-        pass_in_out(*in_out, parsed(at), arguments, afterwards);
+        Block back;
+        pass_in_out(*in_out, parsed(at), arguments, back);
+        for (Block* list : {&afterwards, &written})
+          list->insert(list->end(), back.begin(), back.end());
       } else if (attribute(parameters[at - 1], "Usage") == "Input") {
         const Value input = member_of(instance, parameter);
         store(input, evaluate(parsed(at), input.type));
@@ -173,6 +178,15 @@ void Lowering::call_add_on(const logix::Scope& add_on) {
     }
     if (project_.tells_caller) arguments.insert(arguments.end(), {program_number(), task_rate()});
     const auto run_all = [&](const Routine* first, const Routine* second) {
+      if (abandons()) {
+        const Expression ending = held(call(name(first->function), arguments), "DINT");
+        Block abandoned = capture([&] {
+          for (const syntax::Statement& statement : written) put(statement);
+          put("_0.EnableOut := FALSE;", {instance.code});
+          abandon();
+        });
+        return put(when(binary("=", ending, number(kAbandoned)), std::move(abandoned), afterwards));
+      }
       if (first != nullptr) put(run(call(name(function_of(*first, pass_)), arguments)));
       if (second != nullptr) put(run(call(name(second->function), arguments)));
       for (const syntax::Statement& statement : afterwards) put(statement);

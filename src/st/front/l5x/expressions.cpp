@@ -146,7 +146,14 @@ Value Operands::worked_out(const Term& source, const DataType* target) {
     }
     operands.push_back(source.role == Role::logical ? truth(value) : convert(value, *type));
   }
-  return {apply(source.sign, *type, operands), type};
+  Expression result = apply(source.sign, *type, operands);
+  // It means the same, and tells an Attempt that the left side may guard a subscript on the right.
+  if (source.role == Role::logical && project_.has_fault_routines &&
+      project_.rules >= Level::k0_9) {
+    if (result.text == "AND") result.text = "AND_THEN";
+    if (result.text == "OR") result.text = "OR_ELSE";
+  }
+  return {std::move(result), type};
 }
 
 Value Operands::evaluate(const Expression& source, const DataType* target) {

@@ -2,6 +2,7 @@
 // goes on if they clear the fault, and otherwise stops there.
 #include "st/front/l5x/faults.hpp"
 
+#include "st/front/l5x/attempt.hpp"
 #include "st/front/l5x/instructions.hpp"
 #include "st/front/l5x/values.hpp"
 #include "st/prescan.hpp"
@@ -48,6 +49,8 @@ syntax::Pou fault_function(Project& project) {
   // fault.
   project.holds_tasks = true;
   coder.put("_0 := _0 + 1;", {coder.name(kLogixHolds)});
+  const bool keeps_scan = project.rules >= Level::k0_9;
+  if (keeps_scan) coder.put("_0 := TRUE;", {coder.name(kLogixFaulted)});
   coder.put(
       "_0.Time := LDT_TO_LINT(CURRENT_LDT()) / 1000; _0.Kind := TO_INT(Kind); "
       "_0.Code := TO_INT(Code); _0.MajorEvents := _0.MajorEvents + 1; "
@@ -63,14 +66,26 @@ syntax::Pou fault_function(Project& project) {
     run_if(coder.code("Caller = _0", {coder.number(program.number)}), program.fault_routine);
   run_if(stands, project.controller.fault_routine);
   coder.put("_0 := MAX(_0 - 1, 0);", {coder.name(kLogixHolds)});
+  if (keeps_scan) {
+    coder.put(coder.assign(coder.name(kLogixFaulted), stands));
+    project.diagnostics.note_new_rule(Level::k0_9, coder.here(),
+                                      "what a fault routine writes now stays if the fault does, "
+                                      "and a fault now ends the add-on instruction that it is in");
+  }
   coder.put(coder.assign(coder.name(kFault), coder.negated(stands)));
   syntax::Pou unit = coder.take_unit(PouKind::function, kFault);
   unit.result = {.names = {unit.name}, .type = {.name = {"BOOL", coder.here()}}};
   return unit;
 }
 
-void Lowering::raise(int fault) {
-  put(fmt::format("LOGIX__REQUIRE({}(_0, 4, _1));", kFault), {program_number(), number(fault)});
+void Lowering::raise(Expression program, Expression kind, Expression fault) {
+  put(fmt::format("LOGIX__REQUIRE({}(_0, _1, _2));", kFault),
+      {std::move(program), std::move(kind), std::move(fault)});
+  if (abandons()) abandon();
+}
+
+void Lowering::abandon() {
+  if (is_in_add_on()) put("_0 := _1; RETURN;", {name(routine_.function), number(kAbandoned)});
 }
 
 void Lowering::require(Expression condition, int fault) {
@@ -86,8 +101,45 @@ Expression Lowering::in_range(std::span<const Expression> operands) {
   return all_guards();
 }
 
+void Lowering::put_attempt(Block block, Expression may_begin, const Expression& rung) {
+  const Expression is_sound = held(std::move(may_begin), "BOOL");
+  put(when(is_sound, Attempt(*this, is_sound, rung).of(std::move(block))));
+  put_if(negated(is_sound), [&] { raise(kOutOfRange); });
+}
+
 void Lowering::lower_recovering(const Element& element) {
   if (!recovers()) return lower_instruction(element);
+  if (project_.rules < Level::k0_9) return lower_after_test(element);
+  const std::string key = upper(element.name);
+  const Instruction* instruction = project_.add_ons.contains(key) ? nullptr : find_instruction(key);
+  const bool is_test = instruction != nullptr && instruction->runs == Runs::as_test;
+  std::vector<Expression> indirect;
+  for (const std::string_view text : element.operands) {
+    if (is_indirect(text)) indirect.push_back(parse_operand(text, here(), routine_.language));
+  }
+  if (is_test && indirect.empty()) return lower_instruction(element);
+  settle();
+  const Expression before = power;
+  Block block = capture([&] {
+    lower_instruction(element);
+    settle();
+  });
+  if (!Attempt::may_fail(block)) {
+    for (syntax::Statement& statement : block) put(std::move(statement));
+    return;
+  }
+  const Expression after =
+      held(is_test || instruction == nullptr ? boolean(false) : before, "BOOL");
+  block.push_back(assign(after, power));
+  // These do their work before they store its result, and must be left out as a whole.
+  const bool stores_last = instruction == nullptr || key == "OSR" || key == "OSF";
+  put_attempt(std::move(block),
+              stores_last ? code("NOT _0 OR_ELSE _1", {before, in_range(indirect)}) : boolean(true),
+              before);
+  power = after;
+}
+
+void Lowering::lower_after_test(const Element& element) {
   std::vector<Expression> operands;
   for (const std::string_view text : first_operands(element)) {
     if (is_indirect(text)) operands.push_back(parse_operand(text, here(), routine_.language));

@@ -9,6 +9,9 @@ namespace vplc::st::logix {
 inline constexpr int kOutOfRange = 20;
 inline constexpr int kNegativeTimer = 34;
 
+/// What the routine of an add-on instruction gives if a fault has ended it.
+inline constexpr int kAbandoned = -2;
+
 /// Runs the fault routines, and gives whether they have cleared the fault.
 inline constexpr std::string_view kFault = "__Fault";
 

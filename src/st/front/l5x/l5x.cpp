@@ -187,15 +187,21 @@ class Reader {
   /// Such an input keeps the value that the export saved, which may be that a guard is closed.
   void warn_of_unwired(const Tag& tag) {
     if (!needs_.connected.contains(&tag) || tag.name.ends_with(":C")) return;
-    const bool is_output = tag.node.empty()
-                               ? upper(tag.name.substr(tag.name.rfind(':') + 1)).starts_with('O')
-                               : std::string_view(tag.node.name()) == "OutputTag";
-    const bool is_input = tag.type->name != "MODULE" && !is_output;
     for (const auto& [path, part] : needs_.connected[&tag]) {
       if (part.uses <= 0 || is_wired(tag, path, *part.type)) continue;
       diagnostics_.warn_of_unwired(tag.position, path, no_coupler_reaches);
-      if (is_input) diagnostics_.note_unwired(path);
+      if (is_input(tag, path)) diagnostics_.note_unwired(path);
     }
+  }
+
+  /// Whether something else than this controller gives that part of a connected tag its value.
+  [[nodiscard]] bool is_input(const Tag& tag, const std::string& path) const {
+    if (tag.type->name == "MODULE" || path.ends_with(":Message.Request")) return false;
+    if (tag.node.empty()) return !upper(tag.name.substr(tag.name.rfind(':') + 1)).starts_with('O');
+    // Only a safety task writes the outputs of a safety connection, and none runs here.
+    const bool is_of_safety =
+        project_.rules >= Level::k0_9 && attribute(tag.node.parent(), "Type").starts_with("Safety");
+    return is_of_safety || std::string_view(tag.node.name()) != "OutputTag";
   }
 
   static std::string no_coupler_reaches(std::span<const std::string> parts) {
@@ -210,6 +216,8 @@ class Reader {
     const Position start = project_.controller.position;
     declare(kFirstScan, atomic("BOOL"), start);
     if (project_.holds_tasks) declare(kLogixHolds, atomic("DINT"), start);
+    if (project_.has_fault_routines && project_.rules >= Level::k0_9)
+      declare(kLogixFaulted, atomic("BOOL"), start);
     if (project_.reads_flags) {
       for (const std::string_view flag : {kNegative, kZero}) declare(flag, atomic("BOOL"), start);
     }

@@ -59,7 +59,9 @@ class Lowering : public Operands {
   /// In microseconds, or 0 outside a periodic task.
   Expression task_rate();
   // faults.cpp
-  void raise(int fault);
+  void raise(int fault) { raise(program_number(), number(kOfProgram), number(fault)); }
+  /// Runs the fault routines of that program. If they clear the fault, an add-on instruction ends.
+  void raise(Expression program, Expression kind, Expression fault);
   void require(Expression condition, int fault);
   // rungs.cpp
   void jump();
@@ -70,6 +72,8 @@ class Lowering : public Operands {
 
  private:
   class Sheets;
+  /// The type of a program's faults.
+  static constexpr int kOfProgram = 4;
 
   // rungs.cpp
   void attempt(const std::function<void()>& step);
@@ -85,6 +89,14 @@ class Lowering : public Operands {
 
   // faults.cpp
   void lower_recovering(const Element& element);
+  /// Puts the block, which leaves off at a subscript that is out of range, and raises that fault.
+  /// `may_begin` is FALSE if it must not begin at all.
+  void put_attempt(Block block, Expression may_begin, const Expression& rung = {});
+  /// Whether a fault that is cleared ends the add-on instruction that it is in.
+  [[nodiscard]] bool abandons() const { return recovers() && project_.rules >= Level::k0_9; }
+  void abandon();
+  /// Under the rules of 0.8, which test an instruction's operands whether it reads them or not.
+  void lower_after_test(const Element& element);
   /// Whether all their subscripts are.
   Expression in_range(std::span<const Expression> operands);
 

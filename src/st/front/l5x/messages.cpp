@@ -68,21 +68,23 @@ class Message : Operands {
     const char* const part = reads ? "Reply" : "Request";
     const DataType& type = project_.types.structure_of(
         own, {{"Connected", &atomic("BOOL")}, {part, &data}}, /*is_exact=*/false);
-    const Tag& carrier = project_.controller.tags.add({.name = own,
-                                                       .type = &type,
-                                                       .position = tag_.position,
-                                                       .variable = own,
-                                                       .is_connected = true,
-                                                       .is_transient = true});
-    // What is named by its path counts as an input that needs an address.
-    const auto input = [&](const char* member) {
+    // The other end keeps what a message has delivered, so a Request must outlast a restart.
+    const bool is_transient = reads || project_.rules < Level::k0_9;
+    project_.controller.tags.add({.name = own,
+                                  .type = &type,
+                                  .position = tag_.position,
+                                  .variable = own,
+                                  .is_connected = true,
+                                  .is_transient = is_transient});
+    // What is named by its path counts as used, and so needs an address or a link.
+    const auto used = [&](const char* member) {
       return place(node(Form::member, member, syntax::nodes(name(own))));
     };
-    const Value carried = reads ? input(part) : member_of({name(own), &type, &carrier, 0}, part);
+    const Value carried = used(part);
     const Value& from = reads ? carried : local;
     const Value to = writable(reads ? local : carried);
     const Expression ends =
-        code("LOGIX__MSG_ENDS(_0, _1)", {name(tag_.variable), input("Connected").code});
+        code("LOGIX__MSG_ENDS(_0, _1)", {name(tag_.variable), used("Connected").code});
     return capture([&] {
       put_if(ends, [&] {
         if (&data == local.type) return store(to, from);

@@ -1,4 +1,5 @@
 // The Structured Text of Logix.
+#include "st/front/l5x/attempt.hpp"
 #include "st/front/l5x/faults.hpp"
 #include "st/syntax/findings.hpp"
 
@@ -27,6 +28,12 @@ void Lowering::lower_statement(const syntax::Statement& source) {
       store_result(target, evaluate(is_prescan() ? nothing : source.operands[1], target.type));
     };
     if (!recovers()) return put_guarded(write);
+    if (project_.rules >= Level::k0_9) {
+      Block block = capture(write);
+      if (Attempt::may_fail(block)) return put_attempt(std::move(block), boolean(true));
+      for (syntax::Statement& each : block) put(std::move(each));
+      return;
+    }
     Expression is_sound = in_range(source.operands);
     if (is_sound.form == Form::boolean) return write();
     Block faulty = capture([&] { raise(kOutOfRange); });

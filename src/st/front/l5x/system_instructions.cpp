@@ -85,9 +85,8 @@ void move_record(Lowering& at) {
           at.address(reads ? own : log), at.address(reads ? log : own)});
   if (reads || at.handles_fault()) return;
   at.put_if(at.code("_0.Kind <> 0 OR _0.Code <> 0", {log.code}), [&] {
-    at.put(at.recovers() ? fmt::format("LOGIX__REQUIRE({}(0, _0.Kind, _0.Code));", kFault)
-                         : "LOGIX__REQUIRE(FALSE);",
-           {log.code});
+    if (!at.recovers()) return at.put("LOGIX__REQUIRE(FALSE);");
+    at.raise(at.number(0), at.member(log.code, "Kind"), at.member(log.code, "Code"));
   });
 }
 

@@ -119,6 +119,8 @@ class Planner {
                    bool is_inhibited) {
     if (std::string_view(program.node.attribute("Type").as_string("Normal")) != "Normal")
       refuse(program.position, "equipment phases and sequences are not supported");
+    if (project_.rules >= Level::k0_9 && attribute(program.node, "Class") == "Safety")
+      refuse(program.position, "a safety program is not supported; keep it on a safety controller");
     if (!is_inhibited && project_.rules < Level::k0_8 &&
         !attribute(program.node, "FaultRoutineName").empty())
       refuse(program.position, "a fault routine is not supported; a fault always stops the scan");

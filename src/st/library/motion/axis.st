@@ -26,8 +26,11 @@ FUNCTION_BLOCK AXIS_REF
   VAR NON_RETAIN
     Drive : MC_DRIVE;
     Wiring : MC__Wiring;
-    // Differs after a deploy that may have given it another drive.
+    // Differs after a deploy that may have given it another drive. The host changes it too, when
+    // another coupler takes those addresses: see replica/io/axis_breaks.hpp.
     Addresses : ULINT;
+    // The host sets this for a scan in which the position may not follow from the last one.
+    IsInterrupted : BOOL;
     // The scans until every task has run since the start. With no power for so long, it refuses
     // each command that has stayed TRUE, however late its block is first called.
     Waits : DINT := -1;
@@ -38,11 +41,19 @@ FUNCTION_BLOCK AXIS_REF
     Phase, Shift, FirstPhase : LREAL;
     // The time of the set values, and that at which the profile began.
     Stamp, Began : LTIME;
+    // The controller's, in seconds.
+    Period : LREAL;
     // The drive's position, which does not wrap here.
     Counts : LINT;
     IsHeard, IsAdvanced, IsBraking, IsReached, WentBackwards : BOOL;
-    // Counts the moments at which it left its path, so that no slave follows it there.
+    // Counts the breaks in its path. Nothing counts the way across one as travel.
     Jumps : UDINT;
+    // Its set position comes from an encoder, by itself or through its masters.
+    IsMeasured : BOOL;
+    // How far a slave is ahead of one that kept to MaxVelocity.
+    Overdrawn : LREAL;
+    // The least deceleration that stops it from its set values at the limit ahead.
+    Needed : LREAL;
     Now : MC__Order;
     Coupling : MC__Coupling;
     Path : MC__Profile;
@@ -63,50 +74,57 @@ FUNCTION_BLOCK AXIS_REF
     HomingSince : LTIME;
     {VENDOR_STATE}
   END_VAR
+  VAR RETAIN
+    // Of an absolute encoder, Counts in whole quarters of its 32 bits. So its wraps outlast a restart.
+    Quarters : LINT;
+  END_VAR
 
   // Before the tasks.
 
   METHOD Sense
     VAR_INPUT
       Wired : MC__Wiring; WiredAt : ULINT; WasHalted : BOOL; FirstRuns : DINT; IsMidFirstRun : BOOL;
+      Inputs : BYTE; Cycle : LTIME; IsDeclaredVirtual : BOOL;
     END_VAR
     VAR Seconds : LREAL; Moved : DINT; END_VAR
     IsAdvanced := FALSE;
+    Period := MC__Seconds(Cycle);
+    Drive.Connect(Inputs);
+    IF Wired <> Wiring OR WiredAt <> Addresses THEN
+      Lose(MC_ERROR#mcErrorSettings);
+      Wiring := Wired;
+      Addresses := WiredAt;
+      Deafen();
+      Counts := SEL(Waits < 0 AND AbsoluteEncoder, 0, Quarters * 16#40000000);
+      Span := -1.0;
+    END_IF;
     IF Waits < 0 THEN
       Waits := FirstRuns;
     ELSIF Waits > SEL(IsMidFirstRun, 0, 1) THEN
       Waits := Waits - 1;
     END_IF;
-    IF Wired <> Wiring OR WiredAt <> Addresses THEN
-      Lose(MC_ERROR#mcErrorSettings);
-      Wiring := Wired;
-      Addresses := WiredAt;
-      IsHeard := FALSE;
-      Span := -1.0;
-    END_IF;
-    IF WasHalted THEN
-      Lose(MC_ERROR#mcErrorHalted);
-      {VENDOR_HALTED}
-    END_IF;
+    IF WasHalted THEN Lose(MC_ERROR#mcErrorHalted); END_IF;
+    {VENDOR_SENSED}
     IF Wiring = MC__Wiring#mc__Virtual THEN
       IF NOT Powered THEN PowerUp(TRUE); END_IF;
       RETURN;
     END_IF;
 
     // A drive that boots is "not ready to switch on", and may count from anywhere afterwards.
-    IF NOT Drive.IoStatus.0
+    IF IsInterrupted OR NOT Drive.IoStatus.0
        OR (Wiring <> MC__Wiring#mc__Encoder AND (Drive.StatusWord AND 16#4F) = 0) THEN
+      IsInterrupted := FALSE;
       IF IsHeard THEN Lose(MC_ERROR#mcErrorNoDrive); END_IF;
-      IsHeard := FALSE;
-      ActualVelocity := 0.0;
+      Deafen();
       Configure();
       RETURN;
     END_IF;
     Moved := Drive.Position - TO_DINT(Counts);
     Counts := Counts + Moved;
+    IF AbsoluteEncoder THEN Quarters := Counts / 16#40000000; END_IF;
     Seconds := MC__Seconds(LTIME() - Stamp);
     IF NOT IsHeard OR WasHalted THEN
-      ActualVelocity := 0.0;
+      BreakPath();
     ELSIF Seconds > 0.0 THEN
       // Samples are not evenly spaced, so this is a mean of the last few.
       ActualVelocity := ActualVelocity + (TO_LREAL(Moved) / (Scale * Seconds) - ActualVelocity) / 4.0;
@@ -124,6 +142,26 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
   END_METHOD
 
+  // The set position is about to change by something that is no motion. Slaves stop, probes are
+  // given up, and switches see no travel.
+  METHOD PRIVATE BreakPath
+    Jumps := Jumps + 1;
+    ActualVelocity := 0.0;
+  END_METHOD
+
+  // Forgets all that the axis had from its feedback.
+  METHOD PRIVATE Deafen
+    IsHeard := FALSE;
+    ActualVelocity := 0.0;
+    Lag := 0.0;
+  END_METHOD
+
+  // The way that it has gone since it had these values. It is 0 across a break.
+  METHOD TravelSince : LREAL
+    VAR_INPUT OldTurns : LINT; OldPhase : LREAL; OldJumps : UDINT; END_VAR
+    IF OldJumps = Jumps THEN TravelSince := TO_LREAL(Turns - OldTurns) * Span + Phase - OldPhase; END_IF;
+  END_METHOD
+
   METHOD PRIVATE Configure
     IF Powered OR (Modulo = Span AND CountsPerUnit = Scale) OR NOT HasSettings() THEN RETURN; END_IF;
     Span := Modulo;
@@ -134,7 +172,7 @@ FUNCTION_BLOCK AXIS_REF
     Shift := 0.0;
     Homed := FALSE;
     HasLanded := FALSE;
-    Jumps := Jumps + 1;
+    BreakPath();
     IF Wiring <> MC__Wiring#mc__Virtual THEN Trail(); END_IF;
     Show();
   END_METHOD
@@ -161,6 +199,8 @@ FUNCTION_BLOCK AXIS_REF
   // The drive's own homing, in mode 6. Its zero is the place of the order's target.
   METHOD PRIVATE Home
     VAR IsOver : BOOL; END_VAR
+    // Its count may jump to its zero at any time.
+    Jumps := Jumps + 1;
     IsOver := Drive.StatusWord.10 AND (Drive.StatusWord.12 OR Drive.StatusWord.13);
     CASE Homing OF
       MC__Homing#mc__Entering, MC__Homing#mc__Leaving:
@@ -182,6 +222,7 @@ FUNCTION_BLOCK AXIS_REF
         IF Drive.StatusWord.13 THEN
           Lose(MC_ERROR#mcErrorHoming);
         ELSIF IsOver THEN
+          BreakPath();
           Trail();
           Redefine(Now.Target + TO_LREAL(Drive.Position) / Scale);
           Homed := TRUE;
@@ -211,6 +252,7 @@ FUNCTION_BLOCK AXIS_REF
   METHOD PRIVATE AdvanceAlone
     VAR Cause : MC_ERROR; END_VAR
     IsAdvanced := TRUE;
+    IsMeasured := Wiring <> MC__Wiring#mc__Virtual AND NOT Powered;
     IF NOT Powered OR Homing <> MC__Homing#mc__Cyclic THEN
       IF Wiring <> MC__Wiring#mc__Virtual THEN
         Trail();
@@ -236,16 +278,16 @@ FUNCTION_BLOCK AXIS_REF
 
   // Takes the set values of this scan, unless they are wrong.
   METHOD PRIVATE Proceed : MC_ERROR
-    VAR Far, Near, V, A, Travel, Beyond : LREAL; Whole : LINT; IsCoupled : BOOL; END_VAR
+    VAR Far, Near, V, A : LREAL; Whole : LINT; END_VAR
     Path.Read(LTIME() - Began);
     Far := Path.Far;
     Near := Path.P;
     V := Path.V;
     A := Path.A;
-    IsCoupled := Now.Kind >= MC__Kind#mc__Gear;
-    IF IsCoupled THEN
+    IF Now.Kind >= MC__Kind#mc__Gear THEN
       Proceed := Coupling.Follow(Now);
       IF Proceed <> MC_ERROR#mcNoError THEN RETURN; END_IF;
+      IsMeasured := Now.Master.IsMeasured;
       Far := Far + Coupling.Far;
       Near := Near + Coupling.P;
       V := V + Coupling.V;
@@ -254,49 +296,17 @@ FUNCTION_BLOCK AXIS_REF
     Whole := FirstTurns + MC__Wrap(Far, Span);
     Near := FirstPhase + Far + Near;
     Whole := Whole + MC__Wrap(Near, Span);
-    Travel := TO_LREAL(Whole - Turns) * Span + Near - Phase;
-
-    IF NOT IS_VALID(Travel + V + A) OR (IsCoupled AND MaxVelocity > 0.0
-       AND ABS(Travel) > 1.001 * MaxVelocity * MC__Seconds(LTIME() - Stamp) + 1.0E-9) THEN
-      Proceed := MC_ERROR#mcErrorSetpointJump;
-    ELSIF IsBraking OR Now.Kind = MC__Kind#mc__Stop OR Now.Kind = MC__Kind#mc__Halt THEN
-      ;  // Nothing keeps an axis from stopping.
-    ELSIF (V > 0.0 AND NOT MayRise) OR (V < 0.0 AND NOT MayFall) THEN
-      Proceed := MC_ERROR#mcErrorDirection;
-    ELSIF HasLimits() THEN
-      // An axis with no end to its motion brakes in time.
-      IF (Now.Kind = MC__Kind#mc__Turn OR Now.Kind = MC__Kind#mc__Coast) AND Deceleration > 0.0 THEN
-        Beyond := Overrun(V, A);
-      END_IF;
-      Beyond := Beyond + Near + Shift;
-      IF (V > 0.0 AND Beyond > HighLimit + 1.0E-9) OR (V < 0.0 AND Beyond < LowLimit - 1.0E-9) THEN
-        Proceed := MC_ERROR#mcErrorLimit;
-      END_IF;
-    END_IF;
+    Proceed := Inspect(TO_LREAL(Whole - Turns) * Span + Near - Phase, Near + Shift, V, A);
     IF Proceed <> MC_ERROR#mcNoError THEN RETURN; END_IF;
     Turns := Whole;
     Phase := Near;
     SetVelocity := V;
     SetAcceleration := A;
-    IF V <> 0.0 THEN WentBackwards := V < 0.0; END_IF;
+    IF MC__Sign(V) <> 0.0 THEN WentBackwards := V < 0.0; END_IF;
     IsBraking := IsBraking AND NOT Path.IsOver;
   END_METHOD
 
-  METHOD PRIVATE HasLimits : BOOL
-    HasLimits := Homed AND LowLimit < HighLimit AND Span = 0.0;
-  END_METHOD
-
-  METHOD PRIVATE OwnLimits : MC__Limits
-    OwnLimits.Deceleration := Deceleration;
-    OwnLimits.Jerk := MAX(Jerk, 0.0);
-  END_METHOD
-
-  METHOD PRIVATE Overrun : LREAL
-    VAR_INPUT V, A : LREAL; END_VAR
-    VAR Trial : MC__Profile; END_VAR
-    Trial.Open(V, A, Path.PresentJerk(), OwnLimits());
-    Overrun := Trial.RestingPlace();
-  END_METHOD
+  {CHECKS}
 
   // Ends the order if it is done.
   METHOD PRIVATE Review
@@ -387,8 +397,8 @@ FUNCTION_BLOCK AXIS_REF
   // An error that leaves the axis able to follow a ramp, if it has one.
   METHOD PRIVATE Brake
     VAR_INPUT Cause : MC_ERROR; END_VAR
-    IF Deceleration > 0.0 AND NOT IsBraking THEN
-      Open(0.0, 0.0, OwnLimits());
+    IF HasOwnRamp() AND NOT IsBraking THEN
+      Open(0.0, 0.0, BrakingLimits());
       Path.Reach(0.0);
       IsBraking := TRUE;
     ELSE
@@ -407,7 +417,7 @@ FUNCTION_BLOCK AXIS_REF
     ELSIF Cause <> MC_ERROR#mcErrorDriveOff AND Cause <> MC_ERROR#mcErrorLag THEN
       // Counts may have been missed, or be wrong.
       Homed := Homed AND AbsoluteEncoder AND Homing = MC__Homing#mc__Cyclic;
-      Jumps := Jumps + 1;
+      BreakPath();
     END_IF;
     IF Powered OR Cause = MC_ERROR#mcErrorDriveFault THEN Fail(Cause); END_IF;
     Drop();
@@ -415,7 +425,11 @@ FUNCTION_BLOCK AXIS_REF
 
   // Takes the power away, which for a drive is a quick stop.
   METHOD PRIVATE Drop
-    IF Powered THEN Jumps := Jumps + 1; END_IF;
+    IF Powered THEN
+      Jumps := Jumps + 1;
+      // At once, so that its fall back to the motor is part of this break.
+      IF Wiring <> MC__Wiring#mc__Virtual THEN Trail(); END_IF;
+    END_IF;
     Powered := FALSE;
     IsBraking := FALSE;
     Homing := MC__Homing#mc__Cyclic;
@@ -526,20 +540,35 @@ FUNCTION_BLOCK AXIS_REF
     Cause := Examine(Order);
     IF Cause <> MC_ERROR#mcNoError THEN
       Close(Order, MC__Fate#mc__Failed, Cause);
-    ELSIF Order.BufferMode = MC_BUFFER_MODE#mcAborting OR Now.Kind = MC__Kind#mc__None THEN
+      RETURN;
+    END_IF;
+    // The last order may have ended in this scan, and the one that waits goes first.
+    IF Order.BufferMode = MC_BUFFER_MODE#mcBuffered AND Now.Kind = MC__Kind#mc__None THEN StartNext(); END_IF;
+    IF Order.BufferMode = MC_BUFFER_MODE#mcAborting OR Now.Kind = MC__Kind#mc__None THEN
       IF Start(Order) THEN Close(Next, MC__Fate#mc__Aborted); END_IF;
-    ELSIF Next.Kind <> MC__Kind#mc__None THEN
+    ELSIF Next.Kind <> MC__Kind#mc__None AND NOT IsStop(Order.Kind) THEN
       Close(Order, MC__Fate#mc__Failed, MC_ERROR#mcErrorBufferFull);
     ELSE
+      Close(Next, MC__Fate#mc__Aborted);
       Next := Order;
     END_IF;
+  END_METHOD
+
+  METHOD PRIVATE StartNext
+    IF Next.Kind = MC__Kind#mc__None THEN RETURN; END_IF;
+    Start(Next);
+    Forget(Next);
+  END_METHOD
+
+  METHOD PRIVATE IsStop : BOOL
+    VAR_INPUT Kind : MC__Kind; END_VAR
+    IsStop := Kind = MC__Kind#mc__Stop OR Kind = MC__Kind#mc__Halt;
   END_METHOD
 
   METHOD Halt : UDINT
     VAR Order : MC__Order; END_VAR
     Order.Kind := MC__Kind#mc__Halt;
     Order.Limits := Now.Limits;
-    Order.Limits.Velocity := 0.0;
     Halt := Give(Order);
   END_METHOD
 
@@ -563,16 +592,21 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
   END_METHOD
 
-  // Fills in the limits that the order leaves to the axis.
+  // Fills in the limits that the order leaves to the axis. No input or setting gets a stop refused:
+  // it takes the first ramp that is usable.
   METHOD PRIVATE Examine : MC_ERROR
     VAR_IN_OUT Order : MC__Order; END_VAR
-    VAR Given : MC__Limits; IsStop : BOOL; END_VAR
-    Given := Order.Limits;
-    IsStop := Order.Kind = MC__Kind#mc__Stop OR Order.Kind = MC__Kind#mc__Halt;
-    IF Given.Acceleration = 0.0 THEN Given.Acceleration := Acceleration; END_IF;
-    IF Given.Deceleration = 0.0 THEN Given.Deceleration := Deceleration; END_IF;
-    IF Given.Deceleration = 0.0 AND IsStop THEN Given.Deceleration := Now.Limits.Deceleration; END_IF;
-    IF Given.Jerk = 0.0 THEN Given.Jerk := Jerk; END_IF;
+    VAR Given : MC__Limits; END_VAR
+    IF IsStop(Order.Kind) THEN
+      Given.Deceleration := MC__Usable(Order.Limits.Deceleration, MC__Usable(Deceleration, Now.Limits.Deceleration));
+      Given.Jerk := MC__Usable(Order.Limits.Jerk, MC__Usable(Jerk, 0.0));
+      IF Order.BufferMode <> MC_BUFFER_MODE#mcBuffered THEN Order.BufferMode := MC_BUFFER_MODE#mcAborting; END_IF;
+    ELSE
+      Given := Order.Limits;
+      IF Given.Acceleration = 0.0 THEN Given.Acceleration := Acceleration; END_IF;
+      IF Given.Deceleration = 0.0 THEN Given.Deceleration := Deceleration; END_IF;
+      IF Given.Jerk = 0.0 THEN Given.Jerk := Jerk; END_IF;
+    END_IF;
 {codesys} IF eRampType = SMC_RAMPTYPE#trapez THEN Given.Jerk := 0.0; END_IF;
     Order.Limits := Given;
     IF Wiring = MC__Wiring#mc__Encoder THEN
@@ -583,6 +617,8 @@ FUNCTION_BLOCK AXIS_REF
       Examine := MC_ERROR#mcErrorInErrorStop;
     ELSIF State = MC_AXIS_STATE#mcStopping AND Order.Kind <> MC__Kind#mc__Stop THEN
       Examine := MC_ERROR#mcErrorStopping;
+    ELSIF IsStop(Order.Kind) THEN
+      ;
     ELSIF Order.BufferMode <> MC_BUFFER_MODE#mcAborting
           AND Order.BufferMode <> MC_BUFFER_MODE#mcBuffered THEN
       Examine := MC_ERROR#mcErrorBufferMode;
@@ -628,18 +664,20 @@ FUNCTION_BLOCK AXIS_REF
     Now := Order;
     State := NewState;
     IsReached := FALSE;
+    Overdrawn := 0.0;
   END_METHOD
 
-  // A slave's acceleration is from its master, so no jerk of a profile goes with it.
+  // The jerk at which the present acceleration was planned to end. One that comes from a master
+  // keeps to none, so a new profile drops it where it would carry the axis away.
   METHOD PRIVATE FormerJerk : LREAL
-    FormerJerk := SEL(Now.Kind >= MC__Kind#mc__Gear, Path.PresentJerk(), MAX(Jerk, 0.0));
+    IF Now.Kind < MC__Kind#mc__Gear THEN FormerJerk := Path.PresentJerk(); END_IF;
   END_METHOD
 
   // Begins a profile here, on top of a motion with this velocity and acceleration.
   METHOD PRIVATE Open
     VAR_INPUT V, A : LREAL; Limits : MC__Limits; END_VAR
     Anchor();
-    Path.Open(SetVelocity - V, SetAcceleration - A, FormerJerk(), Limits);
+    Path.Open(SetVelocity - V, SetAcceleration - A, SEL(A = 0.0, 0.0, FormerJerk()), Limits);
   END_METHOD
 
   // The profile of a move to `Goal`, or of a turn at that velocity.
@@ -839,6 +877,7 @@ FUNCTION_BLOCK AXIS_REF
       Excess := Join(Order);
     END_IF;
     Gap := Trial.Engage(Order) + Order.Target - (Phase + Shift);
+    Gap := Gap + Trial.Lapped;
     Gap := SEL(Order.Cam.SlaveAbsolute, Order.Target + Excess, Shortest(Gap));
     StartCoupling := MC_ERROR#mcErrorOffCam;
     IF NOT Order.RampsIn AND ABS(Gap - Excess) > MAX(PositionWindow, 1.0E-6) THEN RETURN; END_IF;
@@ -882,10 +921,9 @@ FUNCTION_BLOCK AXIS_REF
       Drop();
     END_IF;
     IF Next.Kind <> MC__Kind#mc__None
-       AND (Now.Kind = MC__Kind#mc__None
-            OR (IsReached AND (Now.Kind <> MC__Kind#mc__Cam OR Coupling.EndOfProfile))) THEN
-      Start(Next);
-      Forget(Next);
+       AND_THEN (Now.Kind = MC__Kind#mc__None
+                 OR (IsReached AND (Now.Kind <> MC__Kind#mc__Cam OR Coupling.HasEnded()))) THEN
+      StartNext();
     END_IF;
     {VENDOR_AFTER}
     IF Wiring < MC__Wiring#mc__CyclicPosition THEN RETURN; END_IF;
@@ -900,7 +938,8 @@ FUNCTION_BLOCK AXIS_REF
       Drive.Command(SEL(Homing = MC__Homing#mc__Begun OR Homing = MC__Homing#mc__Seeking,
                         16#0F, 16#1F));
     ELSIF IsWanted AND IsHeard AND State = MC_AXIS_STATE#mcDisabled AND Waits <= 1 THEN
-      Drive.Enable();
+      // Until it has power its target follows its position, so an enabled drive would hold no load.
+      Drive.Enable(Waits = 0);
     ELSE
       Drive.Command(SEL(IsResetting, 16#02, 16#82));
     END_IF;

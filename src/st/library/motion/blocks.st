@@ -130,8 +130,10 @@ FUNCTION_BLOCK MC_Reset
         Axis.Reset(FALSE);
         Job.Conclude(Axis.ErrorID);
       END_IF;
-    ELSIF Axis.Powered OR NOT Axis.IsWanted OR LTIME() - Since > LTIME#5s THEN
+    ELSIF Axis.Powered OR NOT Axis.IsWanted THEN
       Job.Conclude(MC_ERROR#mcNoError);
+    ELSIF LTIME() - Since > LTIME#5s THEN
+      Job.Conclude(SEL(Axis.IsHeard, MC_ERROR#mcErrorNoDrive, MC_ERROR#mcErrorDriveOff));
     ELSE
       IsCleared := TRUE;
     END_IF;
@@ -181,7 +183,9 @@ FUNCTION_BLOCK MC_Stop
     Holds := Axis.Now.Id = Job.Id;
   END_IF;
   Job.Follow(Axis, TRUE);
-  IF Holds AND NOT Execute THEN
+{standard codesys} IF Holds AND NOT Execute THEN
+  // TwinCAT's ignores an edge while it is busy, so it must not let go before the axis stands.
+{twincat} IF Holds AND NOT Execute AND NOT Job.Busy THEN
     Holds := FALSE;
     Axis.Release(Job.Id);
   ELSIF Holds AND Axis.State <> MC_AXIS_STATE#mcStopping THEN

@@ -12,6 +12,8 @@ FUNCTION_BLOCK MC__Coupling
     Past, Ahead : LREAL;
     // The slave's way in the cycles that `Engage` took off the master's place.
     Lapped : LREAL;
+    // While the master has yet to reach a single cam, -1 if it is before that and 1 if beyond.
+    Outside : LREAL;
   END_VAR
   VAR
     // Of the master and of the cam, when they were coupled.
@@ -44,8 +46,27 @@ FUNCTION_BLOCK MC__Coupling
     END_IF;
     Follow(Order);
     HasJustEnded := FALSE;
+    Outside := MC__Sign(SEL(Order.Cam.Periodic, Past * Order.OfMaster, 0.0));
     FirstP := P;
     Engage := P;
+  END_METHOD
+
+  // Whether the master has come to an end of the cam from within it.
+  METHOD HasEnded : BOOL
+    HasEnded := EndOfProfile AND Outside = 0.0;
+  END_METHOD
+
+  // The furthest that the cam's points can take the slave from here, in the direction of `Sign`.
+  METHOD WayAhead : LREAL
+    VAR_IN_OUT Order : MC__Order; Cam : MC_CAM_REF; END_VAR
+    VAR_INPUT Sign : LREAL; END_VAR
+    VAR Index : INT; END_VAR
+    IF Order.Cam.Periodic AND Cam.Points[Cam.Count].Slave <> Cam.Points[1].Slave THEN
+      WayAhead := 1.0E100;
+    END_IF;
+    FOR Index := 1 TO Cam.Count DO
+      WayAhead := MAX(WayAhead, Sign * (Order.OfSlave * Cam.Points[Index].Slave - FirstP - P));
+    END_FOR;
   END_METHOD
 
   METHOD Follow : MC_ERROR
@@ -98,6 +119,7 @@ FUNCTION_BLOCK MC__Coupling
       EndOfProfile := X < 0.0 OR X >= Length;
       HasJustEnded := HasJustEnded AND EndOfProfile;
       Past := (X - LIMIT(0.0, X, Length)) / Order.OfMaster;
+      IF Outside * Past * Order.OfMaster <= 0.0 THEN Outside := 0.0; END_IF;
       X := LIMIT(0.0, X, Length);
       IF EndOfProfile THEN
         V := 0.0;

@@ -15,7 +15,24 @@ FUNCTION_BLOCK MC_DRIVE
     ProbeRising AT %I* : DINT;                // 60BAh
     ProbeFalling AT %I* : DINT;               // 60BBh
     IoStatus AT %I* : BYTE := 1;              // The status byte of its coupler.
+    // The inputs that have addresses, by the bits of kOptionalInputs in check/axes.cpp.
+    Inputs : BYTE;
   END_VAR
+
+  // An input that a deploy leaves with no address gets its initial value back.
+  METHOD Connect
+    VAR_INPUT Wired : BYTE; END_VAR
+    IF Wired = Inputs THEN RETURN; END_IF;
+    Inputs := Wired;
+    IF NOT Inputs.0 THEN StatusWord := 0; END_IF;
+    IF NOT Inputs.1 THEN ModeDisplay := -128; END_IF;
+    IF NOT Inputs.2 THEN IoStatus := 1; END_IF;
+  END_METHOD
+
+  METHOD HasProbe : BOOL
+    VAR_INPUT Falling : BOOL; END_VAR
+    HasProbe := Inputs.3 AND SEL(Falling, Inputs.4, Inputs.5);
+  END_METHOD
 
   METHOD IsEnabled : BOOL
     IsEnabled := (StatusWord AND 16#6F) = 16#27;
@@ -46,14 +63,15 @@ FUNCTION_BLOCK MC_DRIVE
     ControlWord := Bits;
   END_METHOD
 
-  // One step towards "operation enabled".
+  // One step towards "operation enabled", or only as far as "switched on".
   METHOD Enable
+    VAR_INPUT MayOperate : BOOL; END_VAR
     IF (StatusWord AND 16#4F) = 16#40 THEN
       ControlWord := 16#06;
     ELSIF (StatusWord AND 16#6F) = 16#21 THEN
       ControlWord := 16#07;
     ELSIF (StatusWord AND 16#6F) = 16#23 THEN
-      ControlWord := SEL(IsInMode(), 16#07, 16#0F);
+      ControlWord := SEL(MayOperate AND IsInMode(), 16#07, 16#0F);
     ELSIF (StatusWord AND 16#46F) = 16#407 THEN
       // It has ended a quick stop, and is set to stay in that state.
       ControlWord := 16#00;

@@ -17,6 +17,7 @@ TYPE MC__Armed : STRUCT
   // The lock position, and where the master last was, in the master's own coordinates.
   Lock, Phase : LREAL;
   Turns : LINT;
+  Jumps : UDINT;
 END_STRUCT END_TYPE
 
 // The bits of FLAGS are 31 for EN, 29 for DN, 28 for ER, 27 for PC and 26 for IP.
@@ -118,7 +119,13 @@ END_FUNCTION
   Trigger : MC_TRIGGER_REF;
   Registration : MC_TouchProbe;
 {end}
-{define VENDOR_HALTED} Disarm();
+// IsVirtual follows the declaration, whatever a deploy or a restore has carried over. An axis that
+// has ceased to be virtual waits for an MSO.
+{define VENDOR_SENSED}
+  IF WasHalted THEN Disarm(); END_IF;
+  IF IsDeclaredVirtual OR (IsVirtual AND NOT Powered) THEN IsWanted := IsDeclaredVirtual; END_IF;
+  IsVirtual := IsDeclaredVirtual;
+{end}
 {define VENDOR_BEFORE} IF Registration.Busy THEN WatchProbe(); END_IF; ReadStatus();
 {define VENDOR_AFTER} WatchCams(); ReadStatus();
 {define VENDOR_METHODS}
@@ -455,6 +462,7 @@ END_FUNCTION
     Armed.Lock := MasterLock - Master.Shift;
     Armed.Turns := Master.Turns;
     Armed.Phase := Master.Phase;
+    Armed.Jumps := Master.Jumps;
     C.FLAGS.26 := TRUE;
     IF Schedule = 0 THEN Lock(0.0, 0.0); END_IF;
     ReadStatus();
@@ -517,7 +525,8 @@ END_FUNCTION
       Finish();
     ELSIF Armed.Schedule > 1 THEN
       Master REF= Armed.Order.Master;
-      Travel := TO_LREAL(Master.Turns - Armed.Turns) * Master.Span + Master.Phase - Armed.Phase;
+      Travel := Master.TravelSince(Armed.Turns, Armed.Phase, Armed.Jumps);
+      Armed.Jumps := Master.Jumps;
       Armed.Turns := Master.Turns;
       Armed.Phase := Master.Phase;
       Sign := SEL(Travel < 0.0, 1.0, -1.0);

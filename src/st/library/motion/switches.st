@@ -35,7 +35,7 @@ FUNCTION_BLOCK MC_TouchProbe
     First := FirstPosition;
     Last := LastPosition;
     Jumps := Axis.Jumps;
-    IF Armed.InDrive AND Axis.Drive.ProbeStatus = 16#FFFF THEN
+    IF Armed.InDrive AND NOT Axis.Drive.HasProbe(Armed.Falling) THEN
       Job.Conclude(MC_ERROR#mcErrorNotWired);
     ELSIF Armed.InDrive AND Axis.IsProbing AND NOT HasProbe THEN
       Job.Conclude(MC_ERROR#mcErrorProbeInUse);
@@ -123,6 +123,8 @@ FUNCTION_BLOCK MC_DigitalCamSwitch
   VAR NON_RETAIN
     Turns : LINT;
     Phase, Velocity : LREAL;
+    // The direction in which the axis last went, or 0 until that is known.
+    Heading : LREAL;
     Jumps : UDINT;
     IsTracking : BOOL;
     // The tracks that it drove in the last call.
@@ -133,7 +135,7 @@ FUNCTION_BLOCK MC_DigitalCamSwitch
     Index, Track : INT;
     Cause : MC_ERROR;
     Tracks, Lit : DWORD;
-    Travel, Sign, Entry, Width, Lead, Past : LREAL;
+    Travel, Entry, Width, Lead, Past : LREAL;
     IsOn : BOOL;
   END_VAR
   IF Enable AND Axis.Wiring <> MC__Wiring#mc__Virtual AND NOT Axis.IsHeard THEN
@@ -143,9 +145,13 @@ FUNCTION_BLOCK MC_DigitalCamSwitch
     FOR Index := 1 TO 32 DO OnUntil[Index] := LTIME(); END_FOR;
     Velocity := Axis.SetVelocity;
   ELSE
-    Travel := TO_LREAL(Axis.Turns - Turns) * Axis.Span + Axis.Phase - Phase;
+    Travel := Axis.TravelSince(Turns, Phase, Jumps);
   END_IF;
-  Sign := SEL(Travel < 0.0 OR (Travel = 0.0 AND Axis.WentBackwards), 1.0, -1.0);
+  IF MC__Sign(Travel) <> 0.0 THEN
+    Heading := MC__Sign(Travel);
+  ELSIF Heading = 0.0 OR NOT IsTracking THEN
+    Heading := SEL(SEL(Axis.SetVelocity = 0.0, Axis.SetVelocity < 0.0, Axis.WentBackwards), 1.0, -1.0);
+  END_IF;
   FOR Index := 1 TO SEL(Enable, 0, 32) DO
     Track := Switches[Index].TrackNumber;
     IF Track = 0 THEN CONTINUE; END_IF;
@@ -160,13 +166,14 @@ FUNCTION_BLOCK MC_DigitalCamSwitch
     Entry := Switches[Index].FirstOnPosition;
     Width := Switches[Index].LastOnPosition - Entry;
     IF Width < 0.0 THEN MC__Wrap(Width, Axis.Span); END_IF;
-    IF Sign < 0.0 AND Switches[Index].CamSwitchMode = 0 THEN
+    IF Heading < 0.0 AND Switches[Index].CamSwitchMode = 0 THEN
       Entry := Switches[Index].LastOnPosition;
     END_IF;
     Lead := -TrackOptions[Track].OnCompensation;
-    Past := Sign * (Axis.SetPosition + Lead * Axis.SetVelocity - Entry);
-    IsOn := MC__HasPassed(Past, Sign * (Travel + Lead * (Axis.SetVelocity - Velocity)), Axis.Span);
-    IF Switches[Index].AxisDirection = SEL(Sign < 0.0, 2, 1) THEN
+    Past := Heading * (Axis.SetPosition + Lead * Axis.SetVelocity - Entry);
+    IsOn := MC__HasPassed(Past, Heading * (Travel + Lead * (Axis.SetVelocity - Velocity)), Axis.Span);
+    // While a drive homes itself, its position means nothing.
+    IF Switches[Index].AxisDirection = SEL(Heading < 0.0, 2, 1) OR Axis.Homing <> MC__Homing#mc__Cyclic THEN
       IsOn := FALSE;
     ELSIF Switches[Index].CamSwitchMode = 0 THEN
       MC__Wrap(Past, Axis.Span);

@@ -120,6 +120,18 @@ FUNCTION MC__Wrap : LINT
   END_IF;
 END_FUNCTION
 
+// 1 or -1, or 0 for what may be a rounding error.
+FUNCTION MC__Sign : LREAL
+  VAR_INPUT Value : LREAL; END_VAR
+  IF ABS(Value) > 1.0E-9 THEN MC__Sign := SEL(Value > 0.0, -1.0, 1.0); END_IF;
+END_FUNCTION
+
+// `Value` if it can serve as a deceleration or a jerk, and `Otherwise` if not.
+FUNCTION MC__Usable : LREAL
+  VAR_INPUT Value, Otherwise : LREAL; END_VAR
+  MC__Usable := SEL(Value > 0.0 AND Value < 1.0E100, Otherwise, Value);
+END_FUNCTION
+
 FUNCTION MC__Seconds : LREAL
   VAR_INPUT Span : LTIME; END_VAR
   MC__Seconds := TO_LREAL(LTIME_TO_LINT(Span)) / 1.0E9;

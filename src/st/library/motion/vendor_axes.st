@@ -5,7 +5,7 @@
 {define VENDOR_OUTPUTS} (* Of a vendor: *)
 {define VENDOR_STATE} (* Of a vendor: *)
 {define VENDOR_METHODS} (* Of a vendor: *)
-{define VENDOR_HALTED} (* Of a vendor: *)
+{define VENDOR_SENSED} (* Of a vendor: *)
 {define VENDOR_BEFORE} (* Of a vendor: *)
 {define VENDOR_AFTER} (* Of a vendor: *)
 {twincat codesys}{define VENDOR_BEFORE} ReadStatus();
