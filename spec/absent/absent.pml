@@ -1,6 +1,7 @@
 /* Starts and resumes beside one silent seat: src/replica/start/evidence.cpp, Starter::judge_absence
  * and Receipts::outlasts_a_host. One run is live at a time, and a start is one step. ../runs has
- * what happens amid one. A resume that is not refused may also be an unattended restart.
+ * what happens amid one. A resume that is not refused may also be an unattended restart, which
+ * runs the machine. So that must not miss a stop which the last host took alone.
  *
  * TRUSTS is `trust_disks = true`. Each NO_... setting takes one rule out. */
 
@@ -42,6 +43,14 @@
 #define NEEDS_THIRD (SEATS >= 5)
 #endif
 
+/* Couplers that stayed on show how far the run got. */
+#ifdef NO_WAIT_FOR_LAST
+#define MAY_RESTART true
+#else
+#define MAY_RESTART \
+  (heard_all || (coupler_run != REBOOTED && applied <= disk[newest].stored))
+#endif
+
 /* Only scans with a write or a stop get a number, and the last of a run. */
 typedef Disk {
   byte known; byte of_run; byte stored; bool final; byte receipt; byte named; bool hold
@@ -53,9 +62,11 @@ bool running = true;
 byte coupler_run = 1;  /* The latest that it has heard of. */
 byte confirmed;        /* The latest write or stop that was confirmed. */
 bool is_held;          /* A hold has been confirmed. */
-bool keeps_change = true, keeps_hold = true;
+byte applied;          /* The scan of such a stop, as the coupler has it. */
+byte lone_stop;        /* The latest stop that only one disk got. */
+bool keeps_change = true, keeps_hold = true, keeps_lone_stop = true;
 byte chosen, recorded;
-hidden byte i, j, newest, latest, bad, holds, is_ahead, is_clean, is_vouched, may_go;
+hidden byte i, j, newest, latest, bad, holds, is_ahead, is_clean, is_vouched, may_go, heard_all;
 
 inline copy(to, from) {
   to.known = from.known; to.of_run = from.of_run; to.stored = from.stored; to.final = from.final;
@@ -121,7 +132,8 @@ inline survey(heard) {
   bad = 0;
   is_ahead = false;
 #endif
-  may_go = heard == ALL || (bad == 0 && !is_ahead && (SPARES_ONE || is_vouched))
+  heard_all = heard == ALL;
+  may_go = heard_all || (bad == 0 && !is_ahead && (SPARES_ONE || is_vouched))
 }
 
 /* A majority records it. Beside a silent seat all do that answer, and it fences the coupler. */
@@ -131,6 +143,11 @@ inline start(heard) {
   :: may_go ->
      keeps_change = disk[newest].stored >= confirmed;
      assert(keeps_change);
+#ifdef LONE_STOPS
+     keeps_lone_stop = !MAY_RESTART || disk[newest].stored >= lone_stop;
+     assert(keeps_lone_stop);
+     lone_stop = 0;
+#endif
      keeps_hold = holds || !is_held;
      assert(keeps_hold);
      /* A run that begins stopped ends the history. */
@@ -169,6 +186,10 @@ proctype Seat(byte s) {
          :: else
          fi;
          chosen = 0 } }
+#ifdef LONE_STOPS
+  /* It has outlived the others, takes a stop, and then loses power too. */
+  :: d_step { running -> store(BIT(s), false); lone_stop = scan; applied = scan; running = false }
+#endif
   /* Seats are alike, so it is enough that the first goes back. */
   :: d_step { s == 0 && copied == NOBODY && put_back < BACK -> copied = s; copy(old, disk[s]) }
   :: d_step { copied == s && put_back < BACK && !running -> put_back++; copy(disk[s], old) }

@@ -3,8 +3,9 @@
  * seat may become its standby, or cease to be. The site loses power once, and some disks then get
  * an older copy.
  *
- * RESTARTS is `after_power_loss = "restart"`. With WITNESS the last seat never has a copy, and gets
- * the mark too. Each NO_... setting takes one rule out. */
+ * A restart after a power loss goes by the same rules, unless NO_DOUBT_IN_RESTART. With
+ * WITNESS the last seat never has a copy, and gets the mark too. Each NO_... setting takes one rule
+ * out. */
 
 #ifndef SEATS
 #define SEATS 3
@@ -48,9 +49,6 @@ inline keep(s, receipt_cycle, names) {
 
 #if !defined(STOPS) || defined(ANY_COPY)
 #define MAY_COPY(s) true
-#elif defined(RESTARTS) && !defined(LONE_COPY)
-/* What vplc assumes then: a copy of the last disk is older than a receipt that another has. */
-#define MAY_COPY(s) (s != 0 || MAX(disk[0].stored, disk[0].receipt) < disk[1].receipt)
 #elif defined(NO_MARK)
 #define MAY_COPY(s) (s != 0 || (standby == ALONE && disk[0].stored > alone_from))
 #else
@@ -105,7 +103,7 @@ inline resume() {
     doubts = doubts || MAX(found[i].stored, found[i].receipt) + SLACK < newest
   };
 #endif
-#ifdef RESTARTS
+#ifdef NO_DOUBT_IN_RESTART
   doubts = false;
 #endif
 #ifdef NO_MARKED_STATE

@@ -1,7 +1,7 @@
 /* A running controller changes its members: src/replica/roles/usher.cpp and state/members.cpp. Its
  * scans put the changes in one order, so the run is one actor here, whichever host is its primary.
  * Any hosts may be silent at any time, the power may fail at any step, and one disk may be put back.
- * The couplers have rebooted and know nothing. Layouts play no part, so any will do.
+ * The couplers have rebooted and know nothing. The layout has every host.
  *
  * Every host begins with the end of the first run, also one that is no member. So a newcomer is a
  * former host with its old log. The second run is live.
@@ -43,7 +43,9 @@ byte aware;     /* It knows that the second run began. */
 byte has_write; /* It has the write that the second run confirmed. */
 byte chosen;
 
-bool running = true, confirmed, spoiled;
+bool running = true, confirmed, spoiled, all_went_back;
+/* It has had a single member. */
+bool was_alone = SEATS == 1;
 bool starts_from_last_end = true, keeps_confirmed_write = true, resume_ends_old_run = true;
 
 hidden byte each, view, stored;
@@ -67,11 +69,24 @@ hidden byte each, view, stored;
 #define ARE_QUORUM (MAJORITY(chosen, seats[view]) && MAJORITY(chosen, former[view]))
 /* All of the set answer, or else two of each of its majorities. */
 #define VOUCH(set) (((set) & ~chosen) == 0 || COUNT((set) & chosen) + COUNT(set) / 2 > COUNT(set))
+#ifdef NO_WHOLE_LAYOUT
+#define HEARS_SUCCESSORS true
+#else
+/* One disk stores the step from a set of one or two, so only the newcomers may know of it. */
+#define HEARS_SUCCESSORS (chosen == EVERYONE || MIN(COUNT(seats[view]), COUNT(former[view])) > 2)
+#endif
+#ifdef NO_START
+#define SHOWS_RUN false
+#else
+/* The starter has stored the members that it was told of, and with them the run's start. */
+#define SHOWS_RUN (view > 0)
+#endif
 #define MEMBERS (seats[view] | former[view])
 
 inline publish(next, before) {
   seats[stamp + 1] = next;
   former[stamp + 1] = before;
+  was_alone = was_alone || COUNT(next) == 1;
   stamp++
 }
 
@@ -126,13 +141,17 @@ init {
           spoiled = true;
           store(0);
           aware = aware & ~chosen;
-          has_write = has_write & ~chosen
+          has_write = has_write & ~chosen;
+          /* No rule can save what only that disk had: a write, or that the run began at all. */
+          confirmed = confirmed && ((has_write & STAYING) != 0 || !was_alone);
+          all_went_back = was_alone && (aware & (seats[stamp] | former[stamp])) == 0
 #endif
-       :: !running && ARE_QUORUM && VOUCH(seats[view]) && VOUCH(former[view]) ->
-          starts_from_last_end = (chosen & MEMBERS & aware) != 0;
+       :: !running && !all_went_back && ARE_QUORUM && VOUCH(seats[view]) && VOUCH(former[view]) &&
+          HEARS_SUCCESSORS ->
+          starts_from_last_end = (chosen & MEMBERS & aware) != 0 || SHOWS_RUN;
           assert(starts_from_last_end)
        /* A resume that is not forced hears every member, and takes the newest state. */
-       :: !running && confirmed && (MEMBERS & ~chosen) == 0 ->
+       :: !running && confirmed && (MEMBERS & ~chosen) == 0 && HEARS_SUCCESSORS ->
           keeps_confirmed_write = (MEMBERS & has_write) != 0;
           assert(keeps_confirmed_write)
        :: true
