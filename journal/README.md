@@ -28,6 +28,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
 | | A primary changes its members, one at a time | [Members](members.md) |
+| | Holds, shutdowns and starts count only members, and files say whose they are | [Only members count](only-members-count.md) |
 | | A period, like every setting, is part of an edition, and a run is known by its first | [Live settings](live-settings.md) |
 | | A receiver waits for its new links, and a sender keeps its offers | [Live links](live-links.md) |
 | | Hosts amend the seats of a controller whose host is gone | [Healing](healing.md) |

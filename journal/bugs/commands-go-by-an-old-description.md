@@ -1,9 +1,9 @@
-# Commands on an operator's PC went by its old description
+# Commands go by an old description, and a shutdown leaves a host running
 
-- **Ids.** pilot 3, pilot 10, pilot 11
+- **Ids.** operator 5, operator 6, operator 29, leads 34
 - **State.** Fixed.
-- **Found by** a model tester who ran a plant by the manual.
-- **How it showed.** `vplc reset --line east` released a machine of another line. A reset of the plant missed a controller, and the status waited for a host that was up.
-- **Cause.** Such a PC cannot read etcd.
-- **Fix.** Hosts give their revision with their description. Commands that speak for a line or the plant take it from them if they run a later one. A revision of over 4 MB is not given, and a reset is then refused.
-- **Test.** tests/e2e/deploy/test_outdated_desk.py.
+- **Found by** model testers of release 0.8.0.
+- **How it showed.** `vplc shutdown` said that no host ran, while one that was added later drove the machine. A stop or write of an added or moved controller was refused. So was a stop of one that a revision had removed while it ran.
+- **Cause.** Only a few commands asked the hosts for their revision.
+- **Fix.** Every session asks two hosts which revision they run, in the request that already fetched the amendments, and surveys the plant if that is another. A shutdown always surveys. A stop of a controller that the plant lacks goes to the host that reports itself its primary.
+- **Tests.** `test_each_command_works_from_each_desk` in `tests/e2e/deploy/test_old_desks.py`.

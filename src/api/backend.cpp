@@ -28,6 +28,10 @@ std::vector<std::string> describe(const store::Alarms& disk) {
   if (disk.full) alarms.emplace_back("its disk refuses writes");
   if (disk.slow) alarms.emplace_back(client::kSlowDisk);
   if (disk.damaged) alarms.emplace_back("its stored state was damaged when it started");
+  if (disk.mixed_up) {
+    alarms.emplace_back(
+        "its data folder was another host's when it started, and counts as a lost disk");
+  }
   if (disk.foreign) {
     alarms.emplace_back(
         "its log names another plant than the plant.id of its keys, and is now a file "

@@ -403,7 +403,7 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
     if (call.verb == client::Verb::hold)
       return audit_.record(call, [&] { return hold(backend_, plant_, call); });
     if (call.verb == client::Verb::keep_hold)
-      return audit_.record(call, [&] { return keep_hold(backend_, call.value); });
+      return audit_.record(call, [&] { return keep_hold(backend_, plant_, call.value); });
     if (call.verb == client::Verb::shutdown) return shut_down(call);
     if (call.verb != client::Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);

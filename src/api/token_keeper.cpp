@@ -251,7 +251,7 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     const bool has_notes =
         own.informed && (plant_.etcd.empty() ||
                          round.count(registrars_, &TokenNews::informed) >= registrars_.to_ask());
-    return has_notes && round.is_conclusive(plant_, registrars_);
+    return has_notes && round.is_conclusive_for_all(plant_, registrars_);
   };
   // To catch up it hears all who answer, since some may be as new to the plant as itself.
   const bool catches_up = hear_all || !own.complete;
@@ -343,6 +343,7 @@ client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
     lock.lock();
   }
   TokenNews own = memory_->own;
+  own.registrars = memory_->registrars;
   if (news->summary != own.summary) own.entries = memory_->list;
   return {.result = client::Result::done, .values = {encode(own)}};
 }

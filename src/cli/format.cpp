@@ -15,7 +15,7 @@ int run() {
   const plant::Plant plant = deploy::read_own(plant_file, plant::every_controller).plant;
   const plant::Host& host = plant.hosts[plant.host_index(host_name)];
   const std::string folder = data_folder.empty() ? host.data_folder.string() : data_folder;
-  host::format_data_folder(plant, folder);
+  host::format_data_folder(plant, host_name, folder);
   fmt::print("Formatted {} for {}\n", folder, host_name);
   return kDone;
 }

@@ -143,7 +143,13 @@ void keep_log(host::EventLog& log, history::History& history, history::Recorder&
   }
 }
 
-int run() {
+/// Once a shutdown is ordered, nothing that goes wrong may make a supervisor start the host again.
+int exit_status(const api::Departure& departure, int usual) {
+  return departure.ordered_by() && shutdown_status != kDone ? static_cast<int>(shutdown_status)
+                                                            : usual;
+}
+
+int serve(const std::shared_ptr<api::Departure>& shared_departure) {
   // A takeover opens a socket for each device.
   os::allow_all_descriptors();
   client::use_no_named_token();
@@ -201,7 +207,7 @@ int run() {
   mqtt::Publisher publisher(description, host_name,
                             [&](const std::string& pairs) { log.write("mqtt", pairs); });
   const deploy::EtcdAlarm etcd(plant);
-  api::Departure departure;
+  api::Departure& departure = *shared_departure;
   StopGate gate(stop, turn_wait, installer, host_name, departure);
   deploy::Healer healer(
       installer, host_name, [&](const std::string& controller, const std::string& message) {
@@ -230,7 +236,9 @@ int run() {
   // A pulse must end while its controller still runs.
   publisher.end();
   const bool vacated = vacate(host);
-  limit_time_to_exit(host_name);
+  const std::vector<std::string> heirs = heirs_of(host, *installer.plant());
+  limit_time_to_exit(host_name,
+                     [shared_departure] { return exit_status(*shared_departure, kFailed); });
   recorder.look(log.update());
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");
   const std::optional<std::string> orderer = departure.ordered_by();
@@ -240,10 +248,21 @@ int run() {
                                       : "stopped");
   const std::vector<std::string> troubles = troubles_of_stop(host, *installer.plant(), host_name);
   for (const std::string& trouble : troubles) os::log("vplc: " + trouble);
-  departure.conclude(
-      {.result = client::Result::done, .message = fmt::to_string(fmt::join(troubles, ". "))});
-  if (departure.ordered_by() && shutdown_status != kDone) return static_cast<int>(shutdown_status);
+  departure.conclude({.result = client::Result::done,
+                      .message = fmt::to_string(fmt::join(troubles, ". ")),
+                      .values = heirs});
   return troubles.empty() ? kDone : kFailed;
+}
+
+int run() {
+  const auto departure = std::make_shared<api::Departure>();
+  try {
+    return exit_status(*departure, serve(departure));
+  } catch (const std::exception& error) {
+    if (!departure->ordered_by()) throw;
+    os::log(fmt::format("vplc: {}", error.what()));
+    return exit_status(*departure, kFailed);
+  }
 }
 
 const Registration kHost({

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 #include <utility>
 
 #include "base/bits.hpp"
-#include "cli/command.hpp"
 #include "cli/left_on.hpp"
 #include "deploy/rollout/turn.hpp"
 #include "os/log.hpp"
@@ -107,8 +107,8 @@ bool vacate(host::Host& host) {
   return host.vacated();
 }
 
-void limit_time_to_exit(const std::string& host_name) try {
-  std::thread([host_name] {
+void limit_time_to_exit(const std::string& host_name, std::function<int()> status) try {
+  std::thread([host_name, status = std::move(status)] {
     for (Duration waited{}; waited < kLongestExit; waited += 1s) os::sleep_until(os::now() + 1s);
     // The log may be on that disk too.
     os::log(
@@ -116,10 +116,21 @@ void limit_time_to_exit(const std::string& host_name) try {
                     "ended here may need `vplc resume`",
                     host_name));
     os::sleep_until(os::now() + 1s);
-    std::_Exit(kFailed);
+    std::_Exit(status());
   }).detach();
 } catch (const std::system_error&) {
   // With no thread to spare, it waits for as long as the disk takes.
+}
+
+std::vector<std::string> heirs_of(host::Host& host, const plant::Plant& plant) {
+  std::set<std::string> names;
+  for (const replica::SeatStatus& seat : host.snapshot().seats) {
+    const plant::Controller* const controller = plant.find_controller(seat.controller);
+    if (controller == nullptr) continue;
+    if (const auto owner = controller->host_at(seat.primary))
+      names.insert(plant.hosts[*owner].name);
+  }
+  return {names.begin(), names.end()};
 }
 
 std::vector<std::string> troubles_of_stop(host::Host& host, const plant::Plant& plant,

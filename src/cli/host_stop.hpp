@@ -40,7 +40,10 @@ class StopGate {
 /// Returns whether every copy was handed over, given up or ended in time.
 bool vacate(host::Host& host);
 /// Several threads write to the data folder as they end, and a disk that hangs would hold each.
-void limit_time_to_exit(const std::string& host_name);
+/// The process then ends with what `status` gives.
+void limit_time_to_exit(const std::string& host_name, std::function<int()> status);
+/// The hosts that its copies last knew as their primaries.
+std::vector<std::string> heirs_of(host::Host& host, const plant::Plant& plant);
 /// A sentence for each thing that the stop has left undone. It waits for the disk.
 std::vector<std::string> troubles_of_stop(host::Host& host, const plant::Plant& plant,
                                           const std::string& host_name);

@@ -61,16 +61,32 @@ client::Reply ask_to_resume(const Session& session, std::uint32_t controller) {
 }
 
 /// A host stays at its revision while a controller runs there that the next would take from it. So
-/// the primary may be on a host that has no seat in the plant as it is read here.
-std::optional<client::Reply> stop_outside_seats(const Session& session, std::uint32_t index) {
-  const std::optional<std::uint32_t> primary = session.client.status().controllers[index].primary;
+/// the primary may be on a host that has no seat in the plant as it is read here, and that plant
+/// may even lack the controller. Nothing if no such host answers.
+std::optional<client::Reply> stop_outside_seats(const Session& session) {
+  const std::uint32_t id = plant::controller_id(controller_name);
+  const plant::Controller* const known = session.plant.find_controller(id);
+  const client::PlantStatus status = session.client.status();
+  std::optional<std::uint32_t> primary;
+  const client::SeatReport* newest = nullptr;
+  for (std::uint32_t host = 0; host < status.hosts.size(); ++host) {
+    if (!status.hosts[host]) continue;
+    for (const client::SeatReport& seat : status.hosts[host]->seats) {
+      if (seat.status.controller != id || seat.status.role != replica::Role::primary ||
+          (newest != nullptr && newest->status.epoch > seat.status.epoch))
+        continue;
+      primary = host;
+      newest = &seat;
+    }
+  }
+  if (!primary || (known != nullptr && known->seat_of(*primary))) return std::nullopt;
   plant::Plant plant = session.plant;
-  plant::Controller& controller = plant.controllers[index];
-  if (!primary || std::ranges::count(controller.seats, *primary) > 0) return std::nullopt;
+  plant.controllers = {{.name = controller_name}};
+  plant::Controller& controller = plant.controllers.front();
+  controller.id = id;
+  controller.period = newest->period;
   controller.seats = {*primary};
-  controller.seat_numbers.clear();
-  controller.empty_seats = 0;
-  return client::Client(plant, plant::Access::operate).stop(index);
+  return client::Client(plant, plant::Access::operate).stop(0);
 }
 
 /// With operate.token it needs no host.
@@ -89,13 +105,16 @@ client::Reply hold(const Session& session) {
 }
 
 client::Reply stop_running_copy(const Session& session) {
+  if (session.plant.find_controller(plant::controller_id(controller_name)) == nullptr) {
+    if (std::optional<client::Reply> reply = stop_outside_seats(session)) return std::move(*reply);
+  }
   const std::uint32_t index = session.plant.controller_index(controller_name);
   const std::shared_future usual =
       std::async(std::launch::async, [&] { return session.client.stop(index); }).share();
   std::optional<client::Reply> outside;
   if (usual.wait_for(kUsualStop) != std::future_status::ready ||
       !(usual.get().done() || usual.get().unsaved))
-    outside = stop_outside_seats(session, index);
+    outside = stop_outside_seats(session);
   return outside ? *outside : usual.get();
 }
 

@@ -14,16 +14,15 @@ namespace vplc::cli {
 /// seconds, and what happens to the plant meanwhile came after the command.
 inline const Instant kLaunched = Instant::clock::now();
 
-/// The plant as the hosts run it.
+/// The plant by the newest revision that this machine can read, as healed.
 inline plant::Plant running_plant(const std::string& plant_file, const plant::Wanted& wanted) {
   return deploy::as_healed(deploy::in_effect(deploy::read_own(plant_file, wanted).plant, wanted));
 }
 
 struct Session {
-  Session(const std::string& plant_file, plant::Access access)
-      : Session(plant::with_hasty_lookups(
-                    [&] { return running_plant(plant_file, plant::seated_on({})); }),
-                access) {}
+  /// Goes by the plant that the hosts run. It asks a few of them whether this machine knows that,
+  /// and surveys all only if it does not.
+  Session(const std::string& plant_file, plant::Access access);
   Session(plant::Plant described, plant::Access access)
       : plant(std::move(described)), client(plant, access, kLaunched) {}
 

@@ -6,7 +6,10 @@
 #include <set>
 #include <thread>
 
-#include "cli/session.hpp"
+#include "cli/survey.hpp"
+#include "deploy/plan/silent_hosts.hpp"
+#include "plant/placement/exposure.hpp"
+#include "replica/state/members.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -19,6 +22,8 @@ constexpr Duration kLongestAnswer = 45s;
 constexpr Duration kLongestTakeover = 5s;
 /// A host that answers for longer after its shutdown has probably been started again.
 constexpr Duration kLongestExit = 10s;
+/// For a host's process to open its port, or for a supervisor to start it again.
+constexpr Duration kLongestBoot = 10s;
 
 std::string plant_file;
 
@@ -26,16 +31,15 @@ bool awaits_takeover(const client::ControllerStatus& seen) {
   return !seen.primary && seen.state == client::State::degraded;
 }
 
-client::PlantStatus status_after_takeovers(const Session& session) {
+client::PlantStatus status_after_takeovers(const Session& session, client::PlantStatus status) {
   const Instant deadline = Instant::clock::now() + kLongestTakeover;
-  for (;; std::this_thread::sleep_for(100ms)) {
-    client::PlantStatus status = session.client.status();
-    if (std::ranges::none_of(status.controllers, awaits_takeover) ||
-        Instant::clock::now() >= deadline) {
-      client::mark_undeployed(session.plant, status);
-      return status;
-    }
+  while (std::ranges::any_of(status.controllers, awaits_takeover) &&
+         Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    status = session.client.status();
   }
+  client::mark_undeployed(session.plant, status);
+  return status;
 }
 
 /// Only a primary ends a run, so no host's answer speaks for these. Returns whether there are any.
@@ -55,68 +59,156 @@ bool tell_of_runs_with_no_primary(const plant::Plant& plant, const client::Plant
   return any;
 }
 
-/// Returns whether each of them has ended in order.
-bool shut_down(const Session& session, const std::set<std::uint32_t>& hosts,
-               std::set<std::uint32_t>& ended) {
-  // All at once, or those that go first would hand their controllers to the others.
-  std::map<std::uint32_t, std::future<client::Reply>> replies;
-  for (const std::uint32_t host : hosts) {
-    replies[host] = std::async(
-        std::launch::async, [&, host] { return session.client.shut_down(host, kLongestAnswer); });
-  }
-  bool is_clean = true;
-  for (auto& [host, coming] : replies) {
-    const std::string& name = session.plant.hosts[host].name;
-    const client::Reply reply = coming.get();
-    if (reply.done()) ended.insert(host);
-    if (!reply.done()) {
-      fmt::print(stderr, "vplc: {} may still be running: {}\n", name, reply.message);
-    } else if (!reply.message.empty()) {
-      fmt::print(stderr, "vplc: {}\n", reply.message);
-    } else {
-      fmt::print("{} is shut down\n", name);
-    }
-    is_clean = is_clean && reply.done() && reply.message.empty();
-  }
-  return is_clean;
-}
+/// Stops the hosts of one plant, and keeps what is known of each.
+class Shutdown {
+ public:
+  /// `before` is the plant as the command has found it. Both must outlive this.
+  Shutdown(const Session& session, const client::PlantStatus& before)
+      : session_(session), plant_(session.plant), before_(before), status_(before) {}
 
-/// A host that was starting may have been handed a controller meanwhile, so this looks again until
-/// none answers. Returns whether all have ended in order.
-bool shut_down_all(const Session& session, client::PlantStatus status) {
-  std::set<std::uint32_t> asked;
-  std::set<std::uint32_t> ended;
-  const auto answers = [&](std::uint32_t host) { return status.hosts[host].has_value(); };
-  bool is_clean = true;
-  for (Instant deadline;; status = session.client.status()) {
-    std::set<std::uint32_t> found;
-    for (std::uint32_t host = 0; host < status.hosts.size(); ++host) {
-      if (!status.not_running.contains(host) && asked.insert(host).second) found.insert(host);
+  /// Returns whether all have ended in order, and no other can be running a machine.
+  bool run() {
+    stop_all();
+    const std::map<std::uint32_t, std::string> doubts = doubts_of_unasked();
+    for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
+      const std::string& name = plant_.hosts[host].name;
+      if (doubts.contains(host)) {
+        complain(fmt::format("{} may still be running: {}", name, doubts.at(host)));
+      } else if (!asked_.contains(host)) {
+        fmt::print("{} was not running\n", name);
+      } else if (ended_.contains(host) && answers(host)) {
+        complain(name + " may still be running: it answers after its shutdown");
+      }
+      heirs_.erase(name);
     }
-    if (!found.empty()) {
-      is_clean = shut_down(session, found, ended) && is_clean;
-      deadline = Instant::clock::now() + kLongestExit;
-    } else if (std::ranges::any_of(ended, answers) && Instant::clock::now() < deadline) {
+    for (const std::string& name : heirs_)
+      complain(name + " is still running, and is not in the plant as this machine knows it");
+    return is_clean_;
+  }
+
+ private:
+  [[nodiscard]] bool answers(std::uint32_t host) const { return status_.hosts[host].has_value(); }
+
+  void complain(const std::string& text) {
+    fmt::print(stderr, "vplc: {}\n", text);
+    is_clean_ = false;
+  }
+
+  /// All at once, or those that go first would hand their controllers to the others.
+  void stop(const std::set<std::uint32_t>& hosts) {
+    std::map<std::uint32_t, std::future<client::Reply>> replies;
+    for (const std::uint32_t host : hosts) {
+      replies[host] = std::async(std::launch::async, [this, host] {
+        return session_.client.shut_down(host, kLongestAnswer);
+      });
+    }
+    for (auto& [host, coming] : replies) {
+      const std::string& name = plant_.hosts[host].name;
+      const client::Reply reply = coming.get();
+      if (reply.done()) ended_.insert(host);
+      heirs_.insert(reply.values.begin(), reply.values.end());
+      if (!reply.done()) {
+        complain(fmt::format("{} may still be running: {}", name, reply.message));
+      } else if (!reply.message.empty()) {
+        complain(reply.message);
+      } else {
+        fmt::print("{} is shut down\n", name);
+      }
+    }
+  }
+
+  /// A host that was starting may have been handed a controller meanwhile, or may start one. So
+  /// this looks again until none answers, and waits for those that could start one.
+  void stop_all() {
+    const Instant booted_by = Instant::clock::now() + kLongestBoot;
+    for (Instant exited_by;; status_ = session_.client.status()) {
+      std::set<std::uint32_t> found;
+      for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
+        if (!status_.not_running.contains(host) && asked_.insert(host).second) found.insert(host);
+      }
+      if (!found.empty()) {
+        stop(found);
+        exited_by = Instant::clock::now() + kLongestExit;
+        continue;
+      }
+      const Instant now = Instant::clock::now();
+      const bool awaits_exit =
+          std::ranges::any_of(ended_, [&](auto host) { return answers(host); });
+      const bool awaits_boot = !ended_.empty() && !possible_starters().empty();
+      if (!(awaits_exit && now < exited_by) && !(awaits_boot && now < booted_by)) return;
       std::this_thread::sleep_for(100ms);
-    } else {
-      break;
     }
   }
-  for (std::uint32_t host = 0; host < status.hosts.size(); ++host) {
-    const std::string& name = session.plant.hosts[host].name;
-    if (!asked.contains(host)) {
-      fmt::print("{} was not running\n", name);
-    } else if (ended.contains(host) && answers(host)) {
-      fmt::print(stderr, "vplc: {} may still be running: it answers after its shutdown\n", name);
-      is_clean = false;
+
+  /// Of the hosts that have never answered, those that would start a controller by themselves if
+  /// they are only booting. By host, one such controller.
+  [[nodiscard]] std::map<std::uint32_t, std::string> possible_starters() const {
+    std::map<std::uint32_t, std::string> starters;
+    for (const std::uint32_t index : plant_.all_controllers()) {
+      const plant::Controller& controller = plant_.controllers[index];
+      const client::ControllerStatus& seen = before_.controllers[index];
+      // Any majority knows of a run that was under way, and lacks its end.
+      if ((seen.primary && !controller.restarts_unasked) || seen.state == client::State::undeployed)
+        continue;
+      std::uint64_t all = 0;
+      std::uint64_t unasked = 0;
+      for (const std::uint32_t host : controller.seats) {
+        all |= plant::seat_mask(controller, host);
+        if (!asked_.contains(host)) unasked |= plant::seat_mask(controller, host);
+      }
+      // Only a primary names the members. Seats that a deploy has added may have joined, or not.
+      const auto are_most_of = [&](std::uint64_t set) {
+        return replica::Members::is_majority_of(unasked, set);
+      };
+      if (seen.counted_seats != 0
+              ? !are_most_of(seen.counted_seats)
+              : !are_most_of(all) && !are_most_of(all & ~controller.uncounted_seats) &&
+                    !are_most_of(all & ~controller.closed_seats))
+        continue;
+      for (const std::uint32_t host : controller.seats) {
+        if (!asked_.contains(host)) starters.try_emplace(host, controller.name);
+      }
     }
+    return starters;
   }
-  return is_clean;
-}
+
+  /// A refused connection alone does not show that a host is off, or that it stays so.
+  [[nodiscard]] std::map<std::uint32_t, std::string> doubts_of_unasked() const {
+    std::map<std::uint32_t, std::string> doubts;
+    std::set<std::uint32_t> others;
+    for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
+      if (asked_.contains(host)) continue;
+      if (heirs_.contains(plant_.hosts[host].name)) {
+        doubts[host] = "it refuses connections, but other hosts have left controllers with it";
+      } else {
+        others.insert(host);
+      }
+    }
+    for (const std::uint32_t host : deploy::seen_running(plant_, others))
+      doubts[host] = "it runs, but a firewall turns calls away";
+    for (const auto& [host, controller] : possible_starters()) {
+      doubts.try_emplace(host, fmt::format("if it is only booting, it may yet start {}. Switch it "
+                                           "off, or repeat this once it is up",
+                                           controller));
+    }
+    return doubts;
+  }
+
+  const Session& session_;
+  const plant::Plant& plant_;
+  const client::PlantStatus& before_;
+  client::PlantStatus status_;
+  std::set<std::uint32_t> asked_;
+  std::set<std::uint32_t> ended_;
+  /// The hosts that others have left their controllers with, by name.
+  std::set<std::string> heirs_;
+  bool is_clean_ = true;
+};
 
 int run() {
-  const Session session(plant_file, plant::Access::operate);
-  const client::PlantStatus status = status_after_takeovers(session);
+  const Survey survey = survey_plant(plant_file, plant::Access::operate);
+  const Session& session = *survey.session;
+  const client::PlantStatus status = status_after_takeovers(session, survey.status);
   for (std::size_t host = 0; host < status.hosts.size(); ++host) {
     if (!status.hosts[host] || !status.hosts[host]->release.starts_with("0.7.")) continue;
     throw std::runtime_error(fmt::format(
@@ -124,8 +216,10 @@ int run() {
         "machine",
         session.plant.hosts[host].name, status.hosts[host]->release));
   }
-  const bool is_clean = shut_down_all(session, status);
-  if (tell_of_runs_with_no_primary(session.plant, status) || !is_clean) return kFailed;
+  const bool is_clean = Shutdown(session, status).run();
+  const bool lacked_primary = tell_of_runs_with_no_primary(session.plant, status);
+  survey.require_no_doubt();
+  if (lacked_primary || !is_clean) return kFailed;
   fmt::print("No host runs. The servers{} may be switched off\n",
              session.plant.fields.empty() ? "" : " and the fields");
   return kDone;

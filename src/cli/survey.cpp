@@ -147,17 +147,25 @@ plant::Plant whole_plant(const std::string& plant_file) {
       foremost(first.status)));
 }
 
-Survey survey_plant(const std::string& plant_file, plant::Access access) {
+Known read_known(const std::string& plant_file) {
   const plant::Wanted wanted = plant::seated_on({});
-  plant::Plant local;
-  deploy::Revision revision;
-  plant::Plant plant = plant::with_hasty_lookups([&] {
-    local = deploy::read_own(plant_file, wanted).plant;
-    revision = deploy::newest_known(local, deploy::Share{});
-    return deploy::plant_of(revision, local, wanted);
+  Known known;
+  known.plant = plant::with_hasty_lookups([&] {
+    known.local = deploy::read_own(plant_file, wanted).plant;
+    known.revision = deploy::revision_in_effect(known.local);
+    return deploy::plant_of(known.revision, known.local, wanted);
   });
+  return known;
+}
+
+Survey survey_plant(const std::string& plant_file, plant::Access access) {
+  return survey_plant(read_known(plant_file), access);
+}
+
+Survey survey_plant(Known known, plant::Access access) {
   const Timeout timeout = [] { return client::kStatusTimeout; };
-  return checked(look(std::move(plant), access, timeout), local, revision, access, timeout);
+  return checked(look(std::move(known.plant), access, timeout), known.local, known.revision, access,
+                 timeout);
 }
 
 Survey survey_plant(const plant::Plant& local, const deploy::Revision& revision,

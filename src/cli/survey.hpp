@@ -18,10 +18,22 @@ struct Survey {
   void require_no_doubt() const;
 };
 
+/// What this machine knows before it has asked any host.
+struct Known {
+  /// By its own description.
+  plant::Plant local;
+  /// The newest that it can read, and the plant by that.
+  deploy::Revision revision;
+  plant::Plant plant;
+};
+
+Known read_known(const std::string& plant_file);
+
 /// With all of each controller. Throws if the hosts run a revision that cannot be had.
 plant::Plant whole_plant(const std::string& plant_file);
 /// Goes by the newest description that this machine can get, from the archive or from the hosts.
 Survey survey_plant(const std::string& plant_file, plant::Access access);
+Survey survey_plant(Known known, plant::Access access);
 /// Begins with this revision. `timeout` is asked before each look at the hosts.
 Survey survey_plant(const plant::Plant& local, const deploy::Revision& revision,
                     plant::Access access, const std::function<Duration()>& timeout);

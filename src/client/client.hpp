@@ -100,7 +100,8 @@ class Client {
   /// Returns once the host has begun. Its `report` says when it is vacated.
   [[nodiscard]] Reply drain(std::uint32_t host, Duration timeout = kCallTimeout) const;
   [[nodiscard]] Reply undrain(std::uint32_t host, Duration timeout = kCallTimeout) const;
-  /// Returns once the host has ended its runs. A message says what it had to leave undone.
+  /// Returns once the host has ended its runs. A message says what it had to leave undone, and
+  /// the values name the hosts that it has left controllers with.
   [[nodiscard]] Reply shut_down(std::uint32_t host, Duration timeout) const;
 
  private:

@@ -232,9 +232,10 @@ std::string encode(const TokenNews& news) {
     if (entry.used) json["used"] = *entry.used;
     if (entry.generation > 0) json["generation"] = entry.generation;
   }
-  return Json{{"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
-              {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
-              {"former", news.former},   {"informed", news.informed}}
+  return Json{
+      {"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
+      {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
+      {"former", news.former},   {"informed", news.informed},   {"registrars", news.registrars}}
       .dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -247,7 +248,8 @@ std::optional<TokenNews> decode_token_news(std::string_view text) {
                    .saved = json.value("saved", false),
                    .blank = json.value("blank", false),
                    .keepers = json.value("keepers", std::set<std::string>()),
-                   .former = json.value("former", std::set<std::string>())};
+                   .former = json.value("former", std::set<std::string>()),
+                   .registrars = json.value("registrars", std::set<std::string>())};
     for (const auto& [digest, each] : json.at("tokens").items()) {
       TokenEntry& entry = news.entries[digest];
       entry.grant = {each.at("holder"), each.at("writes"), each.at("operates"), each.at("deploys")};

@@ -106,6 +106,8 @@ struct TokenNews {
   std::set<std::string> keepers;
   /// From a host that had caught up when the registrars changed, and has not since: the old ones.
   std::set<std::string> former;
+  /// From a host: the registrars of its revision. Release 0.8.0 gives none.
+  std::set<std::string> registrars;
 };
 
 std::string encode(const TokenNews& news);

@@ -101,6 +101,15 @@ bool TokenRound::is_conclusive(const plant::Plant& plant, const Registrars& regi
          heard - count_emptied(*this, plant, registrars) >= quorum;
 }
 
+bool TokenRound::is_conclusive_for_all(const plant::Plant& plant,
+                                       const Registrars& registrars) const {
+  return is_conclusive(plant, registrars) && std::ranges::all_of(answers, [&](const auto& each) {
+           const std::set<std::string>& theirs = each.second.registrars;
+           return theirs.empty() || theirs == registrars.names ||
+                  is_conclusive(plant, {plant, theirs});
+         });
+}
+
 TokenRound tell_hosts(const plant::Plant& plant, const Credentials& credentials,
                       const std::vector<std::uint32_t>& hosts, const TokenNews& news,
                       Duration timeout, const std::function<bool(const TokenRound&)>& enough) {

@@ -39,6 +39,10 @@ struct TokenRound {
   [[nodiscard]] std::size_t count(const Registrars& among, bool TokenNews::*flag = nullptr) const;
   /// Whether the answers between them hold every change that has counted.
   [[nodiscard]] bool is_conclusive(const plant::Plant& plant, const Registrars& registrars) const;
+  /// Whether they also do so for all other registrars that some answer goes by. Those may be of a
+  /// later revision, and a revocation may have counted among them.
+  [[nodiscard]] bool is_conclusive_for_all(const plant::Plant& plant,
+                                           const Registrars& registrars) const;
 };
 
 /// Tells those hosts, and waits until all have answered, `enough` says so, or `timeout`.

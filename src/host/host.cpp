@@ -9,6 +9,7 @@
 
 #include "capture/recorder.hpp"
 #include "host/drain_mark.hpp"
+#include "host/format.hpp"
 #include "host/key_ring.hpp"
 #include "host/lane_thread.hpp"
 #include "host/link.hpp"
@@ -179,7 +180,7 @@ struct Host::Parts {
         link(share_of_link(plant, plant.hosts[host_index])),
         networks(plant.networks),
         disk(plant.hosts[host_index].data_folder),
-        log(disk, random_slack_bytes(), plant::read_plant_id(plant)),
+        log(disk, random_slack_bytes(), plant::read_plant_id(plant), plant.hosts[host_index].name),
         flight_recorder(plant.hosts[host_index], options.capture_hooks) {}
   ~Parts() {
     neighbour_keeper.reset();
@@ -426,6 +427,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
   }
   os::merge(parts_->shortfalls, parts_->link.shortfalls);
   if (exists(drain_mark(plant.hosts[host_index]))) set_presence(replica::Presence::draining);
+  mark_data_folder(plant, plant.hosts[host_index].data_folder);
   parts_->log.raise_level(plant.level);
   std::map<std::uint32_t, Place> places = places_on(plant, host_index);
   load_programs(plant, places, options.allow_stand_ins);

@@ -52,7 +52,7 @@ void Seat::swap_past(Past& past) {
 void Seat::hear_of_members(const wire::Membership& membership,
                            const wire::Survey::Descent& sender) {
   if (!membership || membership.founding != founding_of(context_.spec) ||
-      !membership.follows(context_.membership()))
+      !membership.follows(context_.membership()) || membership.birth < storage_.birth())
     return;
   if (storage_.is_kin(sender)) {
     if (membership.birth == sender.birth) hear_of(membership.since.epoch, sender.pedigree);
@@ -64,6 +64,14 @@ void Seat::hear_of_members(const wire::Membership& membership,
   // A later primary has done without it, and another host may get its number.
   if (copy_ && !context_.is_member(context_.spec.seat) && copy_->epoch < membership.since.epoch)
     drop_copy();
+}
+
+void Seat::follow_later_birth(wire::Birth birth, const wire::Membership& theirs) {
+  const wire::Membership own = context_.membership();
+  if (!own || birth <= own.birth || birth < storage_.birth() || live() ||
+      (theirs && theirs.birth == own.birth))
+    return;
+  recount([&] { storage_.take_up(theirs); });
 }
 
 void Seat::move_senders(const Senders& senders) {
@@ -335,6 +343,7 @@ void Seat::on(const wire::Dismissed& dismissed, Instant /*arrived*/) {
 void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
   hear_of_members(survey.seating.membership, survey.descent);
   if (!context_.is_at(survey.seat, survey.seating)) return;
+  if (survey.descent.displaces) follow_later_birth(survey.descent.birth, survey.seating.membership);
   // The report tells it who the members are.
   if (!context_.is_member(survey.seat)) return report_to(survey);
   // A seat that has restarted asks at once, and its witness then has a new life.
@@ -428,7 +437,9 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   hear_of_members(report.seating.membership,
                   {.birth = report.disk.birth, .pedigree = report.disk.pedigree});
   if (!context_.is_at(report.seat, report.seating)) return;
+  if (shows_a_run(report)) follow_later_birth(report.disk.birth, report.seating.membership);
   if (!context_.is_member(report.seat)) {
+    starter_.on_outsider(report);
     if (auto* primary = std::get_if<Primary>(&role_)) primary->on_outsider(report);
     return;
   }
@@ -446,7 +457,8 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   if (const std::optional<wire::Report> other = recall_.on_report(report, live())) {
     drop_copy();
     storage_.adopt(
-        {.started = other->started, .birth = other->disk.birth, .pedigree = other->disk.pedigree});
+        {.started = other->started, .birth = other->disk.birth, .pedigree = other->disk.pedigree},
+        static_cast<bool>(other->seating.membership));
   }
   // To a copy, the seats of a rival run are as good as silent.
   if (!copy_ || storage_.is_rival(report.disk)) return;
@@ -640,6 +652,10 @@ void Seat::submit(Request& request) {
   if (request.kind == Request::Kind::forget) return request.finish(Outcome::done);
   if (request.kind == Request::Kind::hold) {
     const bool is_saved = storage_.take_hold(request.id);
+    request.membership = context_.membership();
+    if (request.membership.birth < storage_.birth())
+      request.membership = {.birth = storage_.birth()};
+    request.membership.members = context_.members.list();
     if (live() || starter_.recording()) return request.finish(Outcome::running);
     if (copy_ && copy_->has_base() && copy_->ledger().final == 0)
       return request.finish(Outcome::busy);

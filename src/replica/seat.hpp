@@ -74,6 +74,9 @@ class Seat {
   bool turns_away(Epoch epoch);
   /// Takes up newer members than it knows, from a sender of that birth and pedigree.
   void hear_of_members(const wire::Membership& membership, const wire::Survey::Descent& sender);
+  /// A run of that birth goes by `theirs`, which may be none. The members of an earlier birth, as
+  /// on a disk from before a rebuild, must not make this seat take that run's for outsiders.
+  void follow_later_birth(wire::Birth birth, const wire::Membership& theirs);
   /// Makes a change after which other seats may count.
   void recount(const auto& change);
   /// The controller may be lost. Only the seat with the newest state restarts it, so each must

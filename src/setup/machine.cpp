@@ -203,8 +203,9 @@ class HostPlan {
       steps_.add(
           fmt::format("Do not format {}: it may replace a lost disk, and will catch up", folder));
     } else {
-      steps_.add("Format " + folder,
-                 [&plant = plant_, folder] { host::format_data_folder(plant, folder); });
+      steps_.add("Format " + folder, [&plant = plant_, name = host_.name, folder] {
+        host::format_data_folder(plant, name, folder);
+      });
     }
     if (!is_at_home(folder)) steps_.give(folder, "vplc", "its package");
   }

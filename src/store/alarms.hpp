@@ -13,6 +13,8 @@ struct Alarms {
   bool set_aside = false;
   /// What was set aside when the host started was the whole log of another plant.
   bool foreign = false;
+  /// The log was that of another host of the plant when this one started.
+  bool mixed_up = false;
 
   bool operator==(const Alarms&) const = default;
 };

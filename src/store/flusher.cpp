@@ -71,7 +71,8 @@ Alarms Flusher::alarms() const {
                   flushing_since_.load() < os::now() - kSlow,
           .damaged = log_.condition() == Condition::damaged,
           .set_aside = log_.has_set_aside(),
-          .foreign = log_.was_foreign()};
+          .foreign = log_.was_foreign(),
+          .mixed_up = log_.was_of_another_host()};
 }
 
 bool Flusher::fails(Instant now) const {

@@ -50,7 +50,8 @@ struct Record {
   std::uint64_t serial = 0;
   Duration saved_at{};
   ByteView layout;
-  /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept.
+  /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept. The `ids` of no
+  /// controller are the name of the log's host, which every earlier release passes over.
   ByteView bytes;
   /// The ledger's record, or a run of wire::Patch for it.
   ByteView ledger;
@@ -247,10 +248,11 @@ replica::Ledger Entry::ledger() const {
   return decode_ledger(ledger_record).value_or(replica::Ledger());
 }
 
-Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
+Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string host_name)
     : disk_(disk),
       slack_bytes_(slack_bytes),
       plant_id_(std::move(plant_id)),
+      host_name_(std::move(host_name)),
       batch_(kFrameHeaderBytes) {
   const std::optional<Bytes> file = disk_.read();
   is_new_ = !file || file->empty();
@@ -266,6 +268,7 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
     entries_.clear();
     origin_ = wire::LogOrigin::unknown;
     is_new_ = was_foreign_ = true;
+    found_host_.clear();
     return;
   }
   version_ = found.version;
@@ -275,16 +278,19 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
   condition_ = sensible ? found.condition : Condition::damaged;
   // Hosts made the logs of earlier formats when no folder needed formatting.
   if (found.version < kFirstLabelledVersion) origin_ = wire::LogOrigin::formatted;
-  if (condition_ == Condition::damaged) origin_ = wire::LogOrigin::unknown;
-  if (condition_ == Condition::intact) {
-    if (found_id_ == plant_id_) file_bytes_ = file->size();
+  if (host_name_.empty()) host_name_ = found_host_;
+  // Its states are real ones, but it lacks whatever only this host's own disk had.
+  const bool is_lost = condition_ == Condition::damaged || was_of_another_host();
+  if (is_lost) origin_ = wire::LogOrigin::unknown;
+  if (condition_ == Condition::intact && !is_lost) {
+    if (found_id_ == plant_id_ && found_host_ == host_name_) file_bytes_ = file->size();
     return;
   }
   for (auto& [controller, entry] : entries_) {
     replica::StartRecord& start = entry.on_disk.start;
     entry.on_disk.checkpoint.final = false;
     if (start.memory == wire::Memory::whole) start.memory = wire::Memory::partial;
-    if (condition_ != Condition::damaged) continue;
+    if (!is_lost) continue;
     start.memory = wire::Memory::lost;
     start.abandoned = wire::Epoch::none;
   }
@@ -323,6 +329,8 @@ bool Log::replay(ByteView records) {
       origin_ = record.origin;
       continue;
     }
+    if (record.kind == Kind::ids && record.controller == 0)
+      found_host_.assign(record.bytes.begin(), record.bytes.end());
     if (record.kind == Kind::stamp || record.kind == Kind::ids) continue;
     Entry& entry = entries_[record.controller];
     record.start.memory = memory_in(record);
@@ -382,7 +390,7 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
                     Duration saved_at, std::string_view layout, ByteView image,
                     const replica::Ledger& ledger, const std::vector<Region>* parts) {
   // The host may have missed the revision of the commit.
-  raise_level(ledger.level);
+  raise_level(std::min(ledger.level, kNewestLevel));
   saved_at = std::clamp(saved_at, -kLatestTime, kLatestTime);
   Entry& entry = entry_of(controller, checkpoint.birth, ledger.pedigree);
   entry.on_disk.checkpoint = checkpoint;
@@ -497,6 +505,7 @@ std::error_code Log::rewrite() {
   ++generation_;
   version_ = format_at(level_);
   const Bytes id(plant_id_.begin(), plant_id_.end());
+  const Bytes host(host_name_.begin(), host_name_.end());
   std::uint64_t offset = 0;
   auto next = entries_.begin();
   // The preamble and a frame with the label, then a frame for each controller, so that
@@ -506,7 +515,8 @@ std::error_code Log::rewrite() {
     if (offset == 0) {
       batch_ = preamble(version_);
       append_frame(batch_, offset, generation_,
-                   {{.kind = Record::Kind::label, .bytes = id, .origin = origin_}});
+                   {{.kind = Record::Kind::label, .bytes = id, .origin = origin_},
+                    {.kind = Record::Kind::ids, .bytes = host}});
     } else {
       const auto& [controller, entry] = *next++;
       batch_.clear();

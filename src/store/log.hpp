@@ -8,6 +8,7 @@
 //   have been a later start. Nor is any memory whole, until its seat says so again.
 // - Its origin is unknown until `format`, or until all its seats have caught up, and after damage.
 // - Another plant's log is set aside whole, and counts as none.
+// - Another host's log keeps its states, but vouches for as little as a damaged one.
 // - A state is replaced by one of another birth, or a rival run, only once it is in a file of its
 // own.
 #pragma once
@@ -49,8 +50,10 @@ class Log {
  public:
   /// Reads the disk, and writes nothing yet. The file is rewritten once it is `slack_bytes` larger
   /// than eight times what it describes, or than three times and 32 MB. Throws for an unknown
-  /// format version. A log that names no plant becomes that of `plant_id`.
-  explicit Log(Disk& disk, std::size_t slack_bytes = 8 << 20, std::string plant_id = "");
+  /// format version. A log that names no plant becomes that of `plant_id`, and one that names no
+  /// host that of `host_name`. With no `host_name`, it is read as its own host would.
+  explicit Log(Disk& disk, std::size_t slack_bytes = 8 << 20, std::string plant_id = "",
+               std::string host_name = "");
 
   /// Null if nothing is known of the controller.
   [[nodiscard]] const Entry* find(std::uint32_t controller) const;
@@ -60,6 +63,10 @@ class Log {
   [[nodiscard]] bool is_new() const { return is_new_; }
   /// It was opened on a disk that had another plant's.
   [[nodiscard]] bool was_foreign() const { return was_foreign_; }
+  /// It was opened on a disk that had the log of another host of this plant.
+  [[nodiscard]] bool was_of_another_host() const {
+    return !found_host_.empty() && found_host_ != host_name_;
+  }
   /// Safe from any thread.
   [[nodiscard]] bool has_set_aside() const { return has_set_aside_; }
   /// The level whose format the file had when it was read.
@@ -108,8 +115,10 @@ class Log {
   Disk& disk_;
   std::size_t slack_bytes_;
   std::string plant_id_;
-  /// The plant that the file named when it was read.
+  std::string host_name_;
+  /// The plant and the host that the file named when it was read.
   std::string found_id_;
+  std::string found_host_;
   bool was_foreign_ = false;
   std::atomic<wire::LogOrigin> origin_ = wire::LogOrigin::unknown;
   Level found_level_ = Level::k0_7;

@@ -59,7 +59,8 @@ couplers = [{{ name = "panel", inputs = 8, outputs = 8 }}]
 )",
                                           ip));
     plant::create_keys(plant_);
-    for (const plant::Host& each : plant_.hosts) host::format_data_folder(plant_, each.data_folder);
+    for (const plant::Host& each : plant_.hosts)
+      host::format_data_folder(plant_, each.name, each.data_folder);
   }
 
   plant::Plant plant_;

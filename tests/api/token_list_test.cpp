@@ -83,5 +83,20 @@ TEST(Registrars, AreEnoughWithoutAnyOneOfThreeRacks) {
   EXPECT_EQ(registrars.to_ask(), 4);
 }
 
+TEST(Registrars, ThoseThatAnAnswerGoesByMustSufficeToo) {
+  plant::Plant plant;
+  for (const char* name : {"a", "b", "c"}) plant.hosts.push_back({.name = name});
+  const Registrars own(plant);
+  TokenRound round{
+      .answers = {{1, {.complete = true, .registrars = own.names}}, {2, {.complete = true}}}};
+  EXPECT_TRUE(round.is_conclusive_for_all(plant, own));
+  // The three others may have confirmed a revocation.
+  round.answers[1].registrars = {"a", "b", "c", "d", "e"};
+  round.answers[1] = decode_token_news(encode(round.answers[1])).value();
+  EXPECT_FALSE(round.is_conclusive_for_all(plant, own));
+  round.answers[0] = round.answers[1];
+  EXPECT_TRUE(round.is_conclusive_for_all(plant, own));
+}
+
 }  // namespace
 }  // namespace vplc::client

@@ -394,5 +394,42 @@ TEST(Noticeboard, ItKeepsTheLastInAnyOrderGivesOnlyNewsAndOutlastsARestart) {
   EXPECT_THAT(Noticeboard(folder.path()).amendments(), IsEmpty());
 }
 
+TEST(Noticeboard, ItTakesNoAmendmentFromBeforeTheRunThatASeatKnows) {
+  const st::TemporaryFolder folder;
+  Site site("abcdefgh");
+  Amendment old = first_amendment(site);
+  old.birth = 1;
+  Noticeboard board(folder.path());
+  board.note_birth("line", 2);
+  board.take({{old}});
+  EXPECT_THAT(board.amendments(), IsEmpty());
+  EXPECT_TRUE(board.has_refused("line", old.layout));
+
+  // The primary's answer takes its place on hosts that had no seat to go by.
+  Amendment restated = old;
+  restated.birth = 2;
+  restated.epoch = restated.serial = 1;
+  board.take({{restated}});
+  EXPECT_FALSE(board.has_refused("line", old.layout));
+  Noticeboard stranger(folder.path());
+  stranger.take({{old}});
+  stranger.take(decode_notices(encode(board.since(0))).value());
+  EXPECT_THAT(stranger.amendments(), ElementsAre(testing::Field(&Amendment::birth, 2)));
+}
+
+TEST(Noticeboard, ItsFileForgetsWhatADeployHasMadeVoid) {
+  const st::TemporaryFolder folder;
+  Site site("abcdefgh");
+  const Amendment first = first_amendment(site);
+  Noticeboard board(folder.path());
+  board.take({{first}});
+  board.save();
+  site.plant.controllers[0].founding = first.layout.founding;
+  site.plant.controllers[0].seated_in = first.layout.seated_in + 1;
+  board.discard_void(site.plant);
+  board.save();
+  EXPECT_THAT(Noticeboard(folder.path()).amendments(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace vplc::deploy

@@ -49,7 +49,7 @@ class HostsWithNoField : public plant::Scratch {
 
   void start_all() {
     for (const plant::Host& host : plant_.hosts) {
-      if (!exists(host.data_folder)) format_data_folder(plant_, host.data_folder);
+      if (!exists(host.data_folder)) format_data_folder(plant_, host.name, host.data_folder);
     }
     for (std::uint32_t index = 0; index < kHosts; ++index) start(index);
   }

@@ -20,6 +20,13 @@ Shape trusted(Shape shape) {
   return shape;
 }
 
+/// A restart does without a host if disks are trusted, or else beside couplers that stayed on.
+void lose_power(Scenario& plant) {
+  if (plant.shape.trusts_disks) return black_out(plant);
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) plant.host(host).crash();
+  plant.world.run_for(100ms);
+}
+
 void write(Scenario& plant, std::uint32_t value, RunCommand command = {}) {
   plant.world.excuse_deadlines();
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", value, command), Outcome::done);
@@ -47,7 +54,7 @@ TEST(AbsentHost, ARestartKeepsEveryWriteWhicheverItIs) {
         Scenario plant(trusted(plant_of(hosts, true, standbys)), 1 + absent);
         plant.world.run_for(2s);
         write(plant, 222);
-        black_out(plant);
+        lose_power(plant);
         start_all_but(plant, bit(absent));
         ASSERT_TRUE(runs_within(plant, 5s));
         EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
@@ -69,7 +76,7 @@ TEST(AbsentHost, AnotherMayBeAbsentAtEachRestart) {
       for (std::uint32_t round = 1; round <= 4; ++round) {
         plant.world.run_for(1s);
         write(plant, round);
-        black_out(plant);
+        lose_power(plant);
         start_all_but(plant, bit(plant.world.random().below(hosts)));
         ASSERT_TRUE(runs_within(plant, 5s)) << round;
         ASSERT_EQ(read_tag(plant.world, 0, "BatchTarget"), round);

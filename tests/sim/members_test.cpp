@@ -23,6 +23,7 @@ struct Site : Trial {
   }
   ~Site() {
     finish();
+    if (is_rebuilt) return;
     EXPECT_THAT(world.auditor().failures(), testing::IsEmpty())
         << "seed " << world.setup().seed << ": " << story();
   }
@@ -68,6 +69,8 @@ struct Site : Trial {
   }
 
   Reseater reseater;
+  /// Its cycles have begun again, which the auditor knows nothing of.
+  bool is_rebuilt = false;
 };
 
 Shape shape_for(std::uint64_t seed) {
@@ -279,6 +282,117 @@ TEST(Members, OneThatComesBackDoesNotStandInForTheOnlyDisk) {
   world.start_hosts();
   world.run_for(2s);
   EXPECT_EQ(site.resume_at(1, false), Outcome::state_on_lost_disks);
+}
+
+TEST(Members, FoundersStartNothingFromBadDisksWithoutThoseThatCameLater) {
+  enum class Bad : std::uint8_t { put_back, formatted, emptied };
+  for (const bool restarts : {false, true}) {
+    for (const Hosts& founders : {Hosts{0}, Hosts{0, 1}}) {
+      for (const Bad bad : {Bad::put_back, Bad::formatted, Bad::emptied}) {
+        SCOPED_TRACE(testing::PrintToString(std::tuple(restarts, founders, int(bad))));
+        Shape shape = kQuiet;
+        shape.restarts_unasked = restarts;
+        Site site(shape, {0, 1});
+        World& world = site.world;
+        world.excuse_deadlines();
+        ASSERT_TRUE(site.reseater.move_to(founders));
+        site.write(1);
+        ASSERT_TRUE(world.stop_cleanly());
+        const Disk::Contents ended = world.host(0).disk().contents();
+        world.start_hosts();
+        ASSERT_TRUE(world.run_until([&] { return world.primary(0).has_value(); }, 5s));
+        site.run_periods(20);
+        // The second founder misses the growth.
+        if (founders.size() > 1) site.crash({1});
+        ASSERT_TRUE(site.reseater.move_to({0, 1, 2}));
+        site.run_periods(100);
+        site.write(2);
+        site.cut_power();
+        world.host(0).disk().replace(bad == Bad::put_back    ? ended
+                                     : bad == Bad::formatted ? world.host(7).disk().contents()
+                                                             : std::nullopt);
+        site.start_only(founders);
+        world.run_for(10s);
+        for (const std::uint32_t host : founders)
+          EXPECT_NE(site.resume_at(host, false), Outcome::done);
+        EXPECT_FALSE(world.primary(0));
+
+        world.start_hosts();
+        world.run_for(2s);
+        ASSERT_TRUE(world.primary(0) || world.resume(0));
+        site.run_periods(10);
+        EXPECT_EQ(site.value(), 2);
+      }
+    }
+  }
+}
+
+TEST(Members, OneOrTwoStartWithoutANewcomerOnlyByForce) {
+  Site site(kQuiet, {0, 1});
+  World& world = site.world;
+  world.excuse_deadlines();
+  ASSERT_TRUE(site.reseater.move_to({0}));
+  site.crash({2});
+  EXPECT_FALSE(site.reseater.move_to({0, 2}, 1s));
+  site.write(5);
+  ASSERT_TRUE(world.stop_cleanly());
+  site.start_only({0});
+  world.run_for(6s);
+  EXPECT_EQ(world.host(0).status(0).awaited, 0b100);
+  EXPECT_EQ(site.resume_at(0, false), Outcome::state_on_silent_host);
+  ASSERT_EQ(site.resume_at(0, true), Outcome::done);
+  site.run_periods(10);
+  EXPECT_EQ(site.value(), 5);
+  EXPECT_TRUE(world.status(0).halts.by_operator);
+}
+
+TEST(Members, ThoseOfADiskFromBeforeARebuildDisturbNothing) {
+  for (const bool runs_meanwhile : {true, false}) {
+    SCOPED_TRACE(runs_meanwhile);
+    Site site(kQuiet, {0, 1, 2});
+    World& world = site.world;
+    world.excuse_deadlines();
+    const Disk::Contents formatted = world.host(7).disk().contents();
+    ASSERT_TRUE(site.reseater.move_to({0, 1, 2, 3}));
+    ASSERT_TRUE(site.reseater.move_to({1, 2, 0}));
+    const Disk::Contents old = world.host(0).disk().contents();
+    ASSERT_TRUE(site.reseater.move_to({0, 4, 5}));
+    site.cut_power();
+    for (std::uint32_t host = 0; host < world.host_count(); ++host)
+      world.host(host).disk().replace(formatted);
+    site.is_rebuilt = true;
+    world.start_hosts();
+    ASSERT_TRUE(site.becomes_healthy());
+    world.run_for(2s);
+    site.write(2);
+    runs_meanwhile ? site.crash({0}) : site.cut_power();
+    world.run_for(2s);
+    world.host(0).disk().replace(old);
+    world.start_hosts();
+    world.run_for(5s);
+    ASSERT_TRUE(runs_meanwhile || world.resume(0));
+    EXPECT_TRUE(world.run_until([&] { return world.all_complete(); }, 10s));
+    EXPECT_EQ(site.value(), 2);
+  }
+}
+
+TEST(Members, NewcomersWithSlowDisksAreNoLostDisksAfterAPowerCut) {
+  Site site(kQuiet, {0, 1, 2});
+  World& world = site.world;
+  world.excuse_deadlines();
+  site.write(3);
+  for (const std::uint32_t host : {3, 4}) {
+    world.host(host).crash();
+    world.host(host).disk().replace({});
+    world.host(host).disk().set_delay(20s);
+    world.host(host).start();
+  }
+  ASSERT_TRUE(site.reseater.move_to({0, 1, 2, 3, 4}, 200s));
+  site.cut_power();
+  for (const std::uint32_t host : {3, 4}) world.host(host).disk().mend();
+  world.start_hosts();
+  world.run_for(2s);
+  for (const std::uint32_t host : {3, 4}) EXPECT_FALSE(world.host(host).status(0).has_lost_memory);
 }
 
 TEST(Members, DeadOnesAreReplacedOrDroppedDownToThree) {

@@ -157,5 +157,73 @@ TEST(Unattended, ACopyThatSurvivedGetsItsChanceFirst) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 5s));
 }
 
+TEST(Unattended, ACopyThatSurvivedLosesNoChanceToAnOutageOfTheHosts) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Shape shape = restarting();
+    shape.period = 1s;
+    Scenario plant(shape, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    world.run_for(3s);
+    const wire::Epoch started = starter_of(plant).started;
+    const Duration outage = 30s + seed * 100ms;
+    for (const std::uint32_t host : {0, 1, 2})
+      world.cut(world.between_host_and_field(host), outage);
+    plant.host(0).crash();
+    plant.host(0).start();
+    world.run_for(20s);
+    for (const std::uint32_t host : {0, 1, 2}) world.cut(world.around(bit(host)), outage - 20s);
+    world.run_for(outage);
+    ASSERT_TRUE(world.primary(0)) << seed;
+    EXPECT_LE(starter_of(plant).started, started) << seed;
+  }
+}
+
+/// The primary outlives the others by 10 s, takes a stop, and loses power with the couplers. Gives
+/// its disk as it was after 3 s.
+Disk::Contents stop_on_the_last_host(Scenario& plant) {
+  plant.world.excuse_deadlines();
+  plant.world.run_for(3s);
+  for (std::uint32_t host = 1; host < plant.shape.hosts; ++host) plant.host(host).crash();
+  plant.world.run_for(3s);
+  Disk::Contents copy = plant.host(0).disk().contents();
+  plant.world.run_for(7s);
+  write_tag(plant.world, 0, "BatchTarget", 1, replica::RunCommand::stop);
+  EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+  plant.world.run_for(1s);
+  black_out(plant);
+  return copy;
+}
+
+TEST(Unattended, ItComesBackStoppedIfTheLastHostsDiskMayHaveLostAStop) {
+  Scenario plant(restarting());
+  const Disk::Contents copy = stop_on_the_last_host(plant);
+  plant.host(0).disk().replace(copy);
+  plant.judged = false;
+  plant.world.start_hosts();
+  EXPECT_FALSE(plant.world.run_until([&] { return !plant.machine().safe(); }, 20s));
+  EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+}
+
+TEST(Unattended, ItWaitsForAHostThatMayHaveRunOnAlone) {
+  Scenario plant(restarting(5));
+  stop_on_the_last_host(plant);
+  for (const std::uint32_t host : {1, 2, 3, 4}) plant.host(host).start();
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.primary(0).has_value(); }, 30s));
+  plant.host(0).start();
+  plant.world.run_for(3s);
+  EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+}
+
+TEST(Unattended, CouplersThatStayedOnShowThatASilentHostDidNotRunOn) {
+  Scenario plant(restarting(5));
+  plant.world.excuse_deadlines();
+  plant.world.run_for(3s);
+  for (std::uint32_t host = 0; host < 5; ++host) plant.host(host).crash();
+  plant.world.run_for(1s);
+  for (const std::uint32_t host : {1, 2, 3, 4}) plant.host(host).start();
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 10s));
+}
+
 }  // namespace
 }  // namespace vplc::sim

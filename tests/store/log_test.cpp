@@ -52,6 +52,39 @@ bool is_final(const Log& log, std::uint32_t controller) {
   return log.find(controller) != nullptr && log.find(controller)->on_disk.checkpoint.final;
 }
 
+TEST(LogOfAHost, AnotherHostKeepsItsStatesButTakesItForALostDisk) {
+  MemoryDisk disk;
+  Log(disk, 0, "ab", "press").format();
+  {
+    Log own(disk, 0, "ab", "press");
+    own.put_start(kPump, {.started = kFirst, .memory = wire::Memory::whole});
+    save(own, kPump, 3, true);
+  }
+  for (const char* reader : {"press", ""}) {
+    const Log log(disk, 0, "ab", reader);
+    EXPECT_TRUE(is_final(log, kPump));
+    EXPECT_EQ(log.origin(), wire::LogOrigin::formatted);
+  }
+  for (const bool is_first_start : {true, false}) {
+    Log log(disk, 0, "ab", "oven");
+    EXPECT_EQ(log.was_of_another_host(), is_first_start);
+    EXPECT_EQ(cycle_of(log, kPump), 3U);
+    EXPECT_FALSE(is_final(log, kPump));
+    EXPECT_EQ(log.find(kPump)->on_disk.start.memory, wire::Memory::lost);
+    EXPECT_EQ(log.origin(), wire::LogOrigin::unknown);
+    ASSERT_FALSE(log.flush());
+  }
+}
+
+TEST(LogOfAHost, OneThatNamesNoneBecomesThatOfItsNextHost) {
+  MemoryDisk disk;
+  Log(disk, 0, "ab").format();
+  Log log(disk, 0, "ab", "press");
+  EXPECT_EQ(log.origin(), wire::LogOrigin::formatted);
+  ASSERT_FALSE(log.flush());
+  EXPECT_TRUE(Log(disk, 0, "ab", "oven").was_of_another_host());
+}
+
 class LogTest : public testing::Test {
  protected:
   MemoryDisk disk_;

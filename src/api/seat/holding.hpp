@@ -6,6 +6,6 @@
 namespace vplc::api {
 
 /// Answers client::Verb::keep_hold. It waits only a few seconds for the disk.
-client::Reply keep_hold(Backend& backend, std::string_view order);
+client::Reply keep_hold(Backend& backend, const plant::Plant& plant, std::string_view order);
 
 }  // namespace vplc::api

@@ -38,7 +38,6 @@ namespace {
 constexpr Duration kLongestWaitForFields = 4 * kWordOfArchive;
 constexpr Duration kLookEvery = std::chrono::seconds(1);
 constexpr Duration kAcceptEvery = std::chrono::seconds(30);
-constexpr std::size_t kNamesAtOnce = 8;
 
 std::filesystem::path data_folder_of(const plant::Plant& local, const std::string& host_name) {
   const bool known = std::ranges::count(local.hosts, host_name, &plant::Host::name) > 0;
@@ -367,7 +366,7 @@ std::jthread Installer::follow(host::Host& host, bool is_drilled) {
   }
   os::give_back_freed();
   if (began_without_archive_) find_out_if_behind();
-  // A thread apart, since a look-up can block for long. It ends with the other.
+  // A thread apart, since other hosts can be slow to answer. It ends with the other.
   const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] {
     if (awaits_word_) hear_peers();
     find_names();
@@ -454,15 +453,7 @@ void Installer::find_out_if_behind() {
 }
 
 void Installer::find_names() {
-  const std::shared_ptr<const plant::Plant> now = plant();
-  std::map<std::string, std::uint32_t> found = plant::resolve_again(*now);
-  // Its own sockets cannot move. A few at a time, since every host asks.
-  const std::string& own = now->hosts[now->host_index(host_name_)].machine;
-  for (std::size_t count = 0; count < std::min(kNamesAtOnce, now->hosts.size()); ++count) {
-    const plant::Host& other = now->hosts[next_name_++ % now->hosts.size()];
-    if (other.machine == own) continue;
-    if (const auto ip = plant::moved_address(other)) found[other.machine] = *ip;
-  }
+  const std::map<std::string, std::uint32_t> found = names_.poll(plant(), host_name_);
   if (found.empty()) return;
   attempt([&] {
     const std::scoped_lock work(work_mutex_);

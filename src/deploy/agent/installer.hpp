@@ -9,6 +9,7 @@
 #include "deploy/agent/last_start.hpp"
 #include "deploy/agent/left_revisions.hpp"
 #include "deploy/agent/map_poll.hpp"
+#include "deploy/agent/name_finder.hpp"
 #include "deploy/agent/own_description.hpp"
 #include "deploy/agent/share.hpp"
 #include "deploy/archive/archive.hpp"
@@ -260,7 +261,7 @@ class Installer {
   mutable WholePlant whole_;
   MapPoll map_poll_;
   /// Only for `find_names`.
-  std::size_t next_name_ = 0;
+  NameFinder names_;
   /// Only for `take_up_amendments`: the Noticeboard::stamp that it has got to.
   std::uint64_t amended_to_ = notices_.stamp();
   std::atomic<Instant> attended_until_ = Instant::min();

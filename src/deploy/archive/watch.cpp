@@ -109,15 +109,19 @@ Revision newest_known(const plant::Plant& local, const std::optional<Share>& sha
   return revision;
 }
 
-plant::Plant in_effect(const plant::Plant& local, const plant::Wanted& wanted) {
+Revision revision_in_effect(const plant::Plant& local) {
   Revision revision = newest_known(local, Share{});
   if (revision.number == 0) {
     // They may have been lost, while a host on this machine still runs one.
     revision = last_kept(local);
-    if (is_another_plants(revision, local)) return local;
+    if (is_another_plants(revision, local)) return {};
     require_described(revision, local);
   }
-  return plant_of(revision, local, wanted);
+  return revision;
+}
+
+plant::Plant in_effect(const plant::Plant& local, const plant::Wanted& wanted) {
+  return plant_of(revision_in_effect(local), local, wanted);
 }
 
 std::optional<Revision> kept_if_silent(const plant::Plant& local, Duration time) {

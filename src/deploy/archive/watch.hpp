@@ -21,6 +21,8 @@ std::optional<Revision> cached(const plant::Plant& local);
 /// The copy, if there is one and etcd is silent for that long. It may be out of date.
 std::optional<Revision> kept_if_silent(const plant::Plant& local, Duration time);
 
+/// As `newest_known`, or with none there, the newest that a host on this machine has kept.
+Revision revision_in_effect(const plant::Plant& local);
 /// The plant as the hosts run it, where `local` is this machine's description.
 plant::Plant in_effect(const plant::Plant& local, const plant::Wanted& wanted);
 

@@ -28,9 +28,13 @@ struct Amendment {
   /// Only what it says of seats. It is for revisions with the same `founding` and `seated_in`.
   Placement layout;
   std::vector<Post> posts;
+  /// The wire::Birth of the run that it is for. It is 0 before level 0.9, since hosts of release
+  /// 0.8.0 would pass it on without.
+  std::uint64_t birth = 0;
 
   [[nodiscard]] bool follows(const Amendment& other) const {
-    return std::tie(epoch, serial, issuer) > std::tie(other.epoch, other.serial, other.issuer);
+    return std::tie(birth, epoch, serial, issuer) >
+           std::tie(other.birth, other.epoch, other.serial, other.issuer);
   }
   /// The seats of hosts that the plant lacks are left empty.
   void lay_over(Placement& placement, const plant::Plant& plant) const;

@@ -78,6 +78,7 @@ Duration Healer::round(bool may_heal) try {
   const bool asks_all = stamp != told_ || plant != asked_in_.lock() || began >= ask_all_at_;
   told_ = stamp;
   asked_in_ = plant;
+  note_births(*plant);
   lookout_.ask(*plant, asks_all ? asked : callers);
   Sightings sightings = lookout_.sightings_of(*plant, asked, installer_.revision_id());
   take_up();
@@ -139,6 +140,24 @@ void Healer::note_presence() {
     notices_.note_drained(host_name_, presence != replica::Presence::serving);
 }
 
+void Healer::note_births(const plant::Plant& plant) {
+  if (plant.level < Level::k0_9) return;
+  const std::uint32_t self = plant.host_index(host_name_);
+  for (const plant::Controller& each : plant.controllers) {
+    if (each.seat_of(self)) notices_.note_birth(each.name, installer_.host().seat(each.id).birth);
+  }
+}
+
+bool Healer::restate(const plant::Plant& plant, const Case& each) {
+  const plant::Controller& controller = each.patient.controller;
+  Placement layout = layout_of(plant, controller);
+  layout.founding = plant.past_of(controller).founding;
+  if (each.last ? each.last->birth >= each.birth : !notices_.has_refused(controller.name, layout))
+    return false;
+  issue(each, {each.last ? each.last->layout : layout, each.patient.posts});
+  return true;
+}
+
 void Healer::take_up() {
   failure_.clear();
   try {
@@ -187,7 +206,8 @@ std::vector<Healer::Case> Healer::cases_in(const plant::Plant& plant) {
           before.contains(each.id) ? before.at(each.id) : now;
       patient.waiting_for = now - since;
     }
-    cases.push_back({std::move(patient), wire::number(seat.epoch), std::move(last)});
+    cases.push_back({std::move(patient), wire::number(seat.epoch), std::move(last),
+                     plant.level >= Level::k0_9 ? seat.birth : 0});
   }
   return cases;
 }
@@ -204,6 +224,7 @@ bool Healer::heal(const plant::Plant& plant, const std::set<std::uint32_t>& aske
   std::vector<std::string> troubles;
   bool seeks_host = false;
   for (const Case& each : cases) {
+    if (restate(plant, each)) continue;
     const Verdict verdict = judge(plant, each.patient, sightings);
     seeks_host |= verdict.seeks_host;
     if (verdict.seeks_host && !has_searched) continue;
@@ -261,7 +282,8 @@ void Healer::issue(const Case& each, const Change& change) {
                                  .serial = last.serial + 1,
                                  .issuer = host_name_,
                                  .layout = change.layout,
-                                 .posts = change.posts}}});
+                                 .posts = change.posts,
+                                 .birth = std::max(each.birth, last.birth)}}});
   if (change.newcomer) in_transit_since_.erase(each.patient.controller.id);
   for (const std::string& host : last.layout.seats) {
     if (!host.empty() && std::ranges::count(change.layout.seats, host) == 0)
@@ -271,7 +293,9 @@ void Healer::issue(const Case& each, const Change& change) {
 }
 
 std::string Healer::amendments() const {
-  return encode(notices_.since(0));
+  Notices all = notices_.since(0);
+  all.revision = installer_.missed_revision() != 0 ? kMissedRevision : installer_.revision_id();
+  return encode(all);
 }
 
 std::string Healer::answer(const std::string& body, bool may_give_seats) {

@@ -50,6 +50,7 @@ class Healer {
   [[nodiscard]] std::set<std::uint32_t> take_callers(const plant::Plant& plant);
   [[nodiscard]] std::set<std::uint32_t> neighbours_in(const plant::Plant& plant) const;
   void note_presence();
+  void note_births(const plant::Plant& plant);
   /// Saves the notices, and gives the host its seats.
   void take_up();
   void renew_offer(const plant::Plant& plant, const Sightings& sightings);
@@ -58,8 +59,13 @@ class Healer {
     Patient patient;
     std::uint64_t epoch = 0;
     std::optional<Amendment> last;
+    /// For Amendment::birth.
+    std::uint64_t birth = 0;
   };
   [[nodiscard]] std::vector<Case> cases_in(const plant::Plant& plant);
+  /// Issues the seats that it has, if an amendment of an earlier birth is about. Returns whether
+  /// so.
+  bool restate(const plant::Plant& plant, const Case& each);
   /// Returns whether any has changed, or is about to.
   bool heal(const plant::Plant& plant, const std::set<std::uint32_t>& asked, Sightings sightings);
   /// By each host that it has asked in this round, whether that has given it the turn.

@@ -37,8 +37,7 @@ bool may_be_amended(const plant::Plant& plant) {
          (plant.hosts.size() > kFewestSeats || std::ranges::any_of(plant.controllers, has_changed));
 }
 
-std::vector<Amendment> ask_for_amendments(const plant::Plant& plant, Asking asking) try {
-  if (!may_be_amended(plant)) return {};
+Findings inquire(const plant::Plant& plant, Asking asking) try {
   const client::Credentials credentials = any_credentials(plant);
   std::vector<std::uint32_t> unasked(plant.hosts.size());
   std::iota(unasked.begin(), unasked.end(), 0);
@@ -53,7 +52,7 @@ std::vector<Amendment> ask_for_amendments(const plant::Plant& plant, Asking aski
   const Duration grace = asking == Asking::all_hosts ? 4 * kMoment : kMoment;
   std::size_t batch = wanted;
   ask(batch);
-  std::vector<Amendment> all;
+  Findings all;
   // Only time spent waiting counts, since handshakes are this machine's work.
   Duration patience = client::kStatusTimeout;
   for (std::size_t answers = 0;
@@ -62,7 +61,8 @@ std::vector<Amendment> ask_for_amendments(const plant::Plant& plant, Asking aski
     if (!ended) {
       if (answers == 0) ask(batch = std::min(2 * batch, kMostAnswers));
     } else if (std::optional<Notices> notices = decode_notices(ended->body)) {
-      std::ranges::move(notices->amendments, std::back_inserter(all));
+      std::ranges::move(notices->amendments, std::back_inserter(all.amendments));
+      if (!notices->revision.empty()) all.revisions.insert(notices->revision);
       if (answers++ == 0) patience = fetcher.slept() + grace;
     } else if (ended->end == client::Fetched::End::answered) {
       ++answers;  // It refuses the token, as all will. The command itself tells of that.
@@ -73,6 +73,10 @@ std::vector<Amendment> ask_for_amendments(const plant::Plant& plant, Asking aski
   return all;
 } catch (const InputError&) {
   return {};
+}
+
+std::vector<Amendment> ask_for_amendments(const plant::Plant& plant, Asking asking) {
+  return may_be_amended(plant) ? inquire(plant, asking).amendments : std::vector<Amendment>();
 }
 
 plant::Plant as_healed(plant::Plant plant) {

@@ -58,17 +58,30 @@ std::optional<Message> decode(std::string_view text) try {
 
 void to_json(Json& json, const Amendment& amendment) {
   for_each_field(amendment, [&](const char* key, const auto& value) { json[key] = value; });
+  if (amendment.birth != 0) json["birth"] = amendment.birth;
 }
 
 void from_json(const Json& json, Amendment& amendment) {
   for_each_field(amendment, [&](const char* key, auto& value) { json.at(key).get_to(value); });
+  amendment.birth = json.value("birth", std::uint64_t{0});
   const Placement& layout = amendment.layout;
   const auto is_seat = [&](std::uint8_t seat) { return seat < layout.seats.size(); };
   if (layout.seats.size() > kMaxSeats || !std::ranges::all_of(layout.order, is_seat))
     throw std::runtime_error("an amendment is damaged");
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Notices, amendments, drains, stamp)
+void to_json(Json& json, const Notices& notices) {
+  json = {{"amendments", notices.amendments}, {"drains", notices.drains}, {"stamp", notices.stamp}};
+  if (!notices.revision.empty()) json["revision"] = notices.revision;
+}
+
+void from_json(const Json& json, Notices& notices) {
+  json.at("amendments").get_to(notices.amendments);
+  json.at("drains").get_to(notices.drains);
+  json.at("stamp").get_to(notices.stamp);
+  notices.revision = json.value("revision", "");
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, is_fit, revision, up_ms, seats, load)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Question, from, stamp, since, wants_turn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Response, notices, offer, has_turn)

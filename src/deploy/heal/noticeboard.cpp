@@ -24,12 +24,29 @@ Noticeboard::Noticeboard(const std::filesystem::path& data_folder)
 void Noticeboard::take(const Notices& notices) {
   const std::scoped_lock lock(mutex_);
   for (const Amendment& each : notices.amendments) {
-    auto& known = amendments_[{each.controller, each.layout.founding, each.layout.seated_in}];
+    const Key key{each.controller, each.layout.founding, each.layout.seated_in};
+    const auto run = births_.find(each.controller);
+    if (run != births_.end() && each.birth < run->second) {
+      if (!amendments_.contains(key)) refused_.insert(key);
+      continue;
+    }
+    refused_.erase(key);
+    auto& known = amendments_[key];
     if (known.stamp == 0 || each.follows(known.notice)) known = {each, ++stamp_};
   }
   for (const auto& [host, count] : notices.drains) {
     if (auto& known = drains_[host]; count > known.notice) known = {count, ++stamp_};
   }
+}
+
+void Noticeboard::note_birth(const std::string& controller, std::uint64_t birth) {
+  const std::scoped_lock lock(mutex_);
+  births_[controller] = birth;
+}
+
+bool Noticeboard::has_refused(const std::string& controller, const Placement& layout) const {
+  const std::scoped_lock lock(mutex_);
+  return refused_.contains({controller, layout.founding, layout.seated_in});
 }
 
 void Noticeboard::note_drained(const std::string& host, bool is_drained) {
@@ -40,10 +57,13 @@ void Noticeboard::note_drained(const std::string& host, bool is_drained) {
 
 void Noticeboard::discard_void(const plant::Plant& plant) {
   const std::scoped_lock lock(mutex_);
+  const std::size_t before = amendments_.size();
   for (const plant::Controller& each : plant.controllers) {
     amendments_.erase(amendments_.lower_bound({each.name, each.founding, 0}),
                       amendments_.lower_bound({each.name, each.founding, each.seated_in}));
   }
+  // So that the file forgets them too.
+  if (amendments_.size() != before) ++stamp_;
 }
 
 void Noticeboard::save() {

@@ -13,7 +13,13 @@ struct Notices {
   std::map<std::string, std::uint64_t> drains;
   /// The Noticeboard::stamp that they go up to.
   std::uint64_t stamp = 0;
+  /// For a command: the identity of the revision that the host runs, or kMissedRevision. Empty if
+  /// it runs none.
+  std::string revision;
 };
+
+/// The host knows that the plant runs another revision than its own.
+inline constexpr const char* kMissedRevision = "missed";
 
 /// Thread-safe. Only `save` waits for the disk.
 class Noticeboard {
@@ -23,6 +29,12 @@ class Noticeboard {
 
   /// Keeps those that are later than its own.
   void take(const Notices& notices);
+  /// A seat here knows of that wire::Birth. From now on it takes no amendment of an earlier one, as
+  /// from a disk from before a rebuild.
+  void note_birth(const std::string& controller, std::uint64_t birth);
+  /// Whether it has been offered such an amendment for that layout, and has no later one that
+  /// would take its place on other hosts.
+  [[nodiscard]] bool has_refused(const std::string& controller, const Placement& layout) const;
   /// Only the host itself says so.
   void note_drained(const std::string& host, bool is_drained);
   /// Forgets the amendments that a deploy has made void.
@@ -56,6 +68,8 @@ class Noticeboard {
   std::uint64_t stamp_ = first_stamp_;
   std::map<Key, Stamped<Amendment>> amendments_;
   std::map<std::string, Stamped<std::uint64_t>> drains_;
+  std::map<std::string, std::uint64_t> births_;
+  std::set<Key> refused_;
 };
 
 }  // namespace vplc::deploy

@@ -134,4 +134,26 @@ std::map<std::uint32_t, std::string> possibly_running(
   return reasons;
 }
 
+std::set<std::uint32_t> seen_running(const plant::Plant& plant,
+                                     const std::set<std::uint32_t>& hosts) {
+  std::set<std::uint32_t> running;
+  Signs signs;
+  for (const std::uint32_t host : hosts) {
+    const net::PortUse use = use_by(plant, host);
+    if (use == net::PortUse::taken) running.insert(host);
+    if (use == net::PortUse::not_known) signs.insert(sign_of_host(plant.hosts[host].name));
+  }
+  if (signs.empty()) return running;
+  try {
+    const auto shown = [&](const Signs& asked) { return shown_of(plant, asked); };
+    signs = lasting(signs, shown, [](const std::string&) { return false; });
+  } catch (const std::runtime_error&) {
+    return running;  // This machine cannot reach the revisions.
+  }
+  for (const std::uint32_t host : hosts) {
+    if (signs.contains(sign_of_host(plant.hosts[host].name))) running.insert(host);
+  }
+  return running;
+}
+
 }  // namespace vplc::deploy

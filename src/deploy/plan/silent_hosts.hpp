@@ -18,4 +18,9 @@ std::map<std::uint32_t, std::string> possibly_running(
     const plant::Plant& plant, const client::PlantStatus& status,
     const std::set<std::uint32_t>& hosts, const std::function<bool(std::uint32_t)>& has_confirmed);
 
+/// Of these hosts, which gave no answer, those that are known to run: they have their port on this
+/// machine, or are in touch with the revisions. It waits in the same way.
+std::set<std::uint32_t> seen_running(const plant::Plant& plant,
+                                     const std::set<std::uint32_t>& hosts);
+
 }  // namespace vplc::deploy

@@ -11,7 +11,7 @@ namespace vplc::deploy {
 /// It waits for silent hosts several times, and for other holds.
 inline constexpr Duration kTimeToHold = std::chrono::minutes(2);
 
-/// What a host answers to client::Verb::keep_hold.
+/// What a host answers to client::Verb::keep_hold. Its second value is a SeatView.
 inline constexpr const char* kHoldIsSaved = "saved";
 /// Two hosts of three might start on their couplers' word, so the third must save it too.
 inline constexpr const char* kHoldNeedsAll = "saved, needs all";

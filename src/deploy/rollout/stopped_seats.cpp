@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/bits.hpp"
 #include "deploy/archive/delivery.hpp"
+#include "deploy/revision/layout.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -14,6 +16,17 @@ bool changes(const Revision& earlier, const Revision& later, const std::string& 
   return from != earlier.controllers.end() &&
          (to == later.controllers.end() || from->second != to->second ||
           (stopped != later.stopped_by.end() && stopped->second == later.number));
+}
+
+/// Whether a host that goes by `earlier` may start it unasked where one that goes by `later` would
+/// not, or the other way round.
+bool starts_otherwise(const plant::Plant& earlier, const plant::Plant& later,
+                      const plant::Controller& controller) {
+  const plant::Controller* const before = earlier.find_controller(controller.id);
+  const plant::Controller* const after = later.find_controller(controller.id);
+  return before != nullptr && after != nullptr &&
+         (before->restarts_unasked != after->restarts_unasked ||
+          earlier.trusts_disks != later.trusts_disks);
 }
 
 }  // namespace
@@ -31,22 +44,32 @@ std::map<std::string, std::string> deliver_to_stopped(
   const Revision earlier = newest.number > proposal.newest.number
                                ? proposal.newest
                                : proposal.past().revision(newest.number - 1).value_or(Revision());
+  const plant::Plant earlier_plant = plant_of(earlier, proposal.after, plant::seated_on({}));
   Delivery delivery(proposal.after, *proposal.archive, newest);
   std::map<std::string, std::string> reasons;
   for (const std::uint32_t index : at_rest) {
     const plant::Controller& controller = plant.controllers[index];
     if (!proposal.options.stopped && doubted.contains(controller.name)) continue;
     // With no host up, none may have the revisions before this one either.
-    if (absent.size() < plant.hosts.size() && !changes(earlier, newest, controller.name)) continue;
+    if (absent.size() < plant.hosts.size() && !changes(earlier, newest, controller.name) &&
+        !starts_otherwise(earlier_plant, proposal.after, controller))
+      continue;
     std::vector<std::string> lacking;
+    std::size_t counted = 0;
+    std::size_t counted_lacking = 0;
     for (const std::uint32_t seat : controller.seats) {
       const plant::Host& host = plant.hosts[seat];
-      if (absent.contains(host.name) && !delivery.reach(host, controller.name))
-        lacking.push_back(host.name);
+      const bool lacks = absent.contains(host.name) && !delivery.reach(host, controller.name);
+      if (lacks) lacking.push_back(host.name);
+      if (has_bit(controller.uncounted_seats, controller.seat_of(seat).value_or(0))) continue;
+      ++counted;
+      counted_lacking += lacks ? 1 : 0;
     }
+    // Seats that a deploy has added may be no members yet, and then have no say in a start.
+    const bool is_held = 2 * lacking.size() < controller.seats.size() &&
+                         (counted_lacking == 0 || 2 * counted_lacking < counted);
     // One that is new has no older program to start.
-    if (2 * lacking.size() < controller.seats.size() ||
-        !proposal.newest.controllers.contains(controller.name)) {
+    if (is_held || !proposal.newest.controllers.contains(controller.name)) {
       continue;
     }
     reasons[controller.name] = fmt::format(

@@ -1,5 +1,5 @@
-// For a controller that does not run, a revision is in effect only once most of its seats have it
-// on disk: any start then hears of it, even while etcd is down.
+// For a controller that does not run, a revision is in effect only once most of its members have
+// it on disk: any start then hears of it, even while etcd is down.
 #pragma once
 
 #include "deploy/rollout/proposal.hpp"

@@ -138,7 +138,7 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
   if (is_new && launch_.sandbox.empty())
     say("No host has a data folder, so controllers begin from initial values");
   for (std::uint32_t host = 0; is_new && host < hosts_.size(); ++host) {
-    host::format_data_folder(plant, data_folder(host, plant.hosts[host]));
+    host::format_data_folder(plant, plant.hosts[host].name, data_folder(host, plant.hosts[host]));
   }
   for (std::uint32_t host = 0; !launch_.share && host < hosts_.size(); ++host) start_host(host);
 }
@@ -362,7 +362,7 @@ void Supervisor::follow(const plant::Plant& revised) {
     if (child != hosts_.end() && !std::exchange(child->removed, false)) continue;
     if (child == hosts_.end()) {
       const std::filesystem::path folder = data_folder(hosts_.size(), host);
-      if (!exists(folder)) host::format_data_folder(plant_, folder);
+      if (!exists(folder)) host::format_data_folder(plant_, host.name, folder);
       child = hosts_.insert(child, new_child("host", host.name));
     }
     say("Starting " + host.name + ", which has been added");

@@ -81,7 +81,8 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
   const auto [error, ip] = haste == Haste::none ? ask_system(name) : ask_hastily(name);
   // A running host must not drop a live partner because a name server has failed.
   static std::mutex mutex;
-  static std::map<std::string, std::uint32_t> last_known;
+  // It is never destroyed, since a look-up may still be under way as the process ends.
+  static auto& last_known = *new std::map<std::string, std::uint32_t>;
   const std::scoped_lock lock(mutex);
   if (error != 0 && last_known.contains(name)) return last_known[name];
   // No mistake in the description, so a service manager should try again.

@@ -9,6 +9,7 @@
 #include "replica/edition.hpp"
 #include "replica/spec.hpp"
 #include "st/presses.hpp"
+#include "wire/membership.hpp"
 
 namespace vplc::replica {
 
@@ -209,6 +210,8 @@ class Request {
   /// Result of a write: the controller has a third host, and no third disk knows of the write.
   /// Of a hold: it is safe only once all three disks have it.
   bool lacks_receipt = false;
+  /// Result of a hold: the members as the seat counts them, and the latest birth that it knows of.
+  wire::Membership membership;
   /// Result of a `force_command`: the table was full, or had no such force to release.
   bool force_refused = false;
   /// Result of `restart`: the highest cycle that any coupler reports as applied.

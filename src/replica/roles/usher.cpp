@@ -98,8 +98,9 @@ void Usher::on_report(const wire::Report& report) {
   if (report.seating.layout != context.members.layout()) open_.with_other_layout |= seat;
   if (is_sound && report.start_saved && report.seating.membership == context.membership())
     open_.stored |= seat;
-  if (is_sound && report.disk.memory == wire::Memory::whole && report.fit && !report.disk_fails &&
-      report.program == context.fingerprint && report.stored.epoch <= copy_.epoch)
+  if (is_sound && report.disk.memory == wire::Memory::whole && report.start_saved && report.fit &&
+      !report.disk_fails && report.program == context.fingerprint &&
+      report.stored.epoch <= copy_.epoch)
     open_.ready |= seat;
   const std::uint64_t asked = context.members.present() | context.members.wanted();
   if ((asked & ~open_.heard) == 0) conclude_round();

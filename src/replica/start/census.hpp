@@ -18,12 +18,18 @@ class Census {
   explicit Census(const Context& context) : context_(context) {}
 
   void add(const wire::Report& report);
+  /// A seat that is no member has answered, and knows of no later members.
+  void add_outsider(SeatIndex seat) { outsiders_ |= bit(seat); }
   /// The reports can still be read, until others replace them.
-  void clear() { reported_ = 0; }
+  void clear() { reported_ = outsiders_ = 0; }
 
   [[nodiscard]] const wire::Report& operator[](SeatIndex seat) const { return reports_[seat]; }
   [[nodiscard]] std::uint64_t reported() const { return reported_; }
   [[nodiscard]] std::uint64_t silent() const { return hosted_seats(context_) & ~reported_; }
+  /// The silent ones of Members::possible_successors.
+  [[nodiscard]] std::uint64_t unheard() const {
+    return context_.members.possible_successors() & ~outsiders_;
+  }
   [[nodiscard]] std::uint64_t where(const auto& test) const {
     std::uint64_t seats = 0;
     for (const SeatIndex seat : Bits(reported_)) seats |= test(reports_[seat]) ? bit(seat) : 0;
@@ -95,6 +101,7 @@ class Census {
   const Context& context_;
   std::array<wire::Report, kMaxSeats> reports_{};
   std::uint64_t reported_ = 0;
+  std::uint64_t outsiders_ = 0;
 };
 
 }  // namespace vplc::replica

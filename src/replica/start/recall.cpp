@@ -9,11 +9,6 @@ namespace {
 constexpr Duration kShortestInterval = 20ms;
 constexpr Duration kLongestInterval = 1s;
 
-/// A copy that has stored nothing may not know its birth yet.
-bool shows_a_run(const wire::Report& report) {
-  return report.live && !report.disk.recording && report.stored;
-}
-
 }  // namespace
 
 void Recall::poll(Instant drained, std::uint64_t edition) {

@@ -14,6 +14,11 @@
 
 namespace vplc::replica {
 
+/// A copy that has stored nothing may not know its birth yet.
+inline bool shows_a_run(const wire::Report& report) {
+  return report.live && !report.disk.recording && report.stored;
+}
+
 class Recall {
  public:
   Recall(Context& context, Storage& storage)

@@ -107,7 +107,8 @@ bool Starter::heard_all_couplers() const {
 }
 
 bool Starter::heard_everyone() const {
-  return census_.reported() == context_.all_seats() && heard_all_couplers();
+  return census_.reported() == context_.all_seats() && census_.unheard() == 0 &&
+         heard_all_couplers();
 }
 
 std::uint8_t Starter::awaited() const {
@@ -202,7 +203,8 @@ void Starter::on_survey(const wire::Survey& survey) {
   if (survey.start != Epoch::none && !survey.tests_disk()) rival_heard_at_ = now;
   if (has_bit(missed_, survey.seat)) life_seen_at_ = now;
   // A host has come up, or the asker has a copy.
-  if (phase_ == Phase::pausing && (has_bit(missed_, survey.seat) || survey.edition.value != 0)) {
+  if (phase_ == Phase::pausing &&
+      (has_bit(missed_ | unheard_, survey.seat) || survey.edition.value != 0)) {
     missed_ &= ~bit(survey.seat);
     held_until_ = Instant::min();
     next_at_ = std::min(next_at_, now + kRecordRetry);
@@ -219,6 +221,16 @@ void Starter::on_report(const wire::Report& report) {
   highest_ = std::max({highest_, report.started, report.abandoned, report.stored_epoch});
   const bool runs = report.live && !report.disk.recording;
   if (runs || (phase_ == Phase::surveying && heard_everyone())) next_at_ = Instant::min();
+}
+
+void Starter::on_outsider(const wire::Report& report) {
+  // One with a live copy is a member of some run that this seat knows nothing of.
+  if (report.ticket != ticket_ || !active() || recording() ||
+      (report.live && !report.disk.recording))
+    return;
+  const bool was_unheard = has_bit(census_.unheard(), report.seat);
+  census_.add_outsider(report.seat);
+  if (was_unheard && phase_ == Phase::surveying && heard_everyone()) next_at_ = Instant::min();
 }
 
 void Starter::on_recording(const wire::Report& report) {
@@ -308,7 +320,8 @@ bool Starter::gives_way(Instant now) {
 }
 
 void Starter::judge(SeatIndex newest, Instant now) {
-  const Census::Verdict verdict = census_.judge(newest);
+  Census::Verdict verdict = census_.judge(newest);
+  verdict.unproven = verdict.unproven || unheard_ != 0;
   const bool refuted = verdict.refuted || last_applied_ > census_[newest].stored.cycle;
   const bool was_lost = lost_;
   lost_ = refuted || verdict.unproven || verdict.starters != 0;
@@ -316,17 +329,19 @@ void Starter::judge(SeatIndex newest, Instant now) {
   judge_absence(newest, !refuted && verdict.starters == 0);
   finds_no_run_ = !census_[newest].stored && !follows_a_lost_run();
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
+  awaited_ |= unheard_;
   const Instant long_ago = now - kPatience;
   const bool is_early = !was_lost || rival_heard_at_ > long_ago ||
                         (census_.silent() != 0 && life_seen_at_ > long_ago);
-  const bool waits_for_hosts = awaited_ != 0 && verdict.starters == 0;
+  const bool waits_for_hosts = awaited_ != 0 && !refuted && verdict.starters == 0;
   says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
 void Starter::judge_absence(SeatIndex newest, bool seems_clean) {
   absence_ = {};
   // A run of release 0.7.0 did not wait for a third disk.
-  if (!lost_ || !nothing_is_seen_missing(census_, newest, last_applied_, context_) ||
+  if (!lost_ || unheard_ != 0 ||
+      !nothing_is_seen_missing(census_, newest, last_applied_, context_) ||
       (newest == context_.spec.seat && storage_.stored_level() < Level::k0_8))
     return;
   const wire::Report& last = census_[newest];
@@ -344,6 +359,14 @@ bool Starter::has_consent(SeatIndex newest) const {
          census_[newest].disk.revision >= context_.spec.past.restarts_since;
 }
 
+bool Starter::rules_out_lone_run(SeatIndex newest) const {
+  const bool couplers_stayed_on =
+      context_.editions.newest().posts != 0 && heard_all_couplers() && rebooted_ == 0;
+  return absence_.is_vouched_for ||
+         (has_consent(newest) &&
+          (couplers_stayed_on || absence_.follows_clean_end || trusts_disks(context_)));
+}
+
 bool Starter::spares_a_seat() const {
   return absence_.can_be_spared && request_ != nullptr && !request_->force;
 }
@@ -352,8 +375,11 @@ bool Starter::resumes_unasked(Instant now) const {
   const SeatIndex own = context_.spec.seat;
   // Only an operator gives up all retained values.
   if (!census_[own].stored || !(has_consent(own) || absence_.is_vouched_for)) return false;
+  if (unheard_ != 0) return false;
   if (missed_ == 0) return true;
-  if (!absence_.can_be_spared || now < std::max(since_, life_seen_at_) + kPatienceWithOne)
+  // The silent seat may have outlived the others, and have later values and a stop.
+  if (!absence_.can_be_spared || !rules_out_lone_run(own) ||
+      now < std::max(since_, life_seen_at_) + kPatienceWithOne)
     return false;
   // If the hosts went one after another, the silent one may have run on for any time.
   return absence_.follows_clean_end ||
@@ -362,9 +388,9 @@ bool Starter::resumes_unasked(Instant now) const {
 }
 
 StopDoubt Starter::doubt_of(SeatIndex newest) const {
-  // Servers seldom lose power together, and nothing shows that the last one took a stop.
-  const bool trusts_last_disk = has_consent(newest) || absence_.is_vouched_for;
-  if (census_.bad_disks(newest) != 0 || (missed_ != 0 && !(trusts_last_disk && spares_a_seat())))
+  const bool trusts_last_disk = rules_out_lone_run(newest);
+  if ((census_.bad_disks(newest) | unheard_) != 0 ||
+      (missed_ != 0 && !(trusts_last_disk && spares_a_seat())))
     return StopDoubt::missing_disk;
   if (!trusts_last_disk &&
       (census_.ran_on_one_disk(newest) || stale_beside(census_, newest, context_) != 0))
@@ -377,7 +403,7 @@ std::optional<Outcome> Starter::refusal(SeatIndex newest) {
   Request& request = *request_;
   request.seat = newest;
   request.bad_disks = lost_ ? census_.bad_disks(newest) : 0;
-  request.silent_seats = lost_ ? missed_ : 0;
+  request.silent_seats = lost_ ? missed_ | unheard_ : 0;
   request.doubt = lost_ ? doubt_of(newest) : StopDoubt::none;
   request.displaced_seats = census_.disputing(newest);
   if (!request.force) request.displaced_seats |= census_.rivals_of(newest);
@@ -385,7 +411,7 @@ std::optional<Outcome> Starter::refusal(SeatIndex newest) {
   if (census_.leaves_old_majority(newest)) return Outcome::too_few_hosts;
   if (census_.follows_move(newest) && !request.former_hosts_let_go) return Outcome::former_hosts;
   if (lost_ && !request.force) {
-    if (missed_ != 0 && !spares_a_seat()) return Outcome::state_on_silent_host;
+    if (request.silent_seats != 0 && !spares_a_seat()) return Outcome::state_on_silent_host;
     if (request.displaced_seats == 0 && census_.may_have_lost_writes(newest)) {
       if (request.bad_disks == 0) request.bad_disks = bit(newest);
       return Outcome::state_on_lost_disks;
@@ -416,10 +442,13 @@ void Starter::conclude(Instant now) {
   if (gives_way(now)) return;
   if (!heard_everyone() && now < grace_until_) return survey(now);
   missed_ = census_.silent();
+  unheard_ = census_.unheard();
   if (request_ != nullptr) request_->silent_seats = missed_;
   if (!is_majority(census_.reported()) || has_bit(missed_, own)) {
     says_lost_ = says_lost_ || seen_run_;
     awaited_ = missed_;
+    // A copy that survived has had no chance to claim while the hosts were cut off.
+    unattended_.rest();
     return pause(now + backoff(now), Outcome::too_few_hosts);
   }
   // Among equals: the one asked to restart, else the first that would start by itself.

@@ -8,8 +8,9 @@
 //  - Unless forced, a resume has every confirmed write, though one disk may be an older copy. So
 //    all seats have shown their disks and given up their copies, or all but one where a third disk
 //    or the couplers would know of a write that those lack.
+//  - With one or two members, a start that is not forced hears every seat of the layout.
 //  - No run of three seats begins while a disk and every coupler still vouch for the last one's
-//  end.
+//    end.
 //  - Beside a silent seat, whose run may go on, a resume first sees that enough disks take writes.
 //    It then fences every segment that is not declared off, and has the seats agree once more.
 //  - A resume begins stopped unless the disks show that they have every stop.
@@ -50,6 +51,8 @@ class Starter {
 
   void on_survey(const wire::Survey& survey);
   void on_report(const wire::Report& report);
+  /// For the report of a seat that is no member.
+  void on_outsider(const wire::Report& report);
   void on_answer(const wire::Answer& answer);
   void on_vote(const wire::Vote& vote);
   std::optional<Launch> poll(Instant drained);
@@ -62,7 +65,7 @@ class Starter {
   /// Whether this seat and one other may yet start from its state, if their couplers have stayed
   /// on.
   [[nodiscard]] bool may_start_on_couplers_word() const;
-  [[nodiscard]] bool misses_seats() const { return missed_ != 0; }
+  [[nodiscard]] bool misses_seats() const { return (missed_ | unheard_) != 0; }
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
   /// As in SeatStatus.
@@ -97,6 +100,9 @@ class Starter {
   void judge_absence(SeatIndex newest, bool seems_clean);
   /// The description lets the state at that seat restart with no operator.
   [[nodiscard]] bool has_consent(SeatIndex newest) const;
+  /// Whether a restart may take it that no host ran on alone after the state at that seat. Couplers
+  /// that stayed on would be ahead of that state. Otherwise it takes disks that are trusted.
+  [[nodiscard]] bool rules_out_lone_run(SeatIndex newest) const;
   /// It has a request that goes on beside a silent seat, and gives up no write.
   [[nodiscard]] bool spares_a_seat() const;
   /// Whether this seat is to ask itself for a resume from its own state.
@@ -168,6 +174,8 @@ class Starter {
   /// The seats that did not answer the last survey, and those of them that it cannot do without.
   std::uint64_t missed_ = 0;
   std::uint64_t awaited_ = 0;
+  /// Census::unheard of the last survey.
+  std::uint64_t unheard_ = 0;
   /// Seats that have agreed to the start, those that have said so lately, and those whose disks
   /// have it.
   std::uint64_t agreed_ = 0;

@@ -16,7 +16,7 @@ constexpr Duration kTestValidity = 10s;
 }  // namespace
 
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
-  if (precedes_first_scan(image, scan)) return adopt({.birth = image.ledger().birth});
+  if (precedes_first_scan(image, scan)) return adopt_run_of(image);
   idle_ = false;
   const bool urgent =
       image.ledger().write_count != offered_writes_ || (image.ledger().fault() && !offered_fault_);
@@ -26,7 +26,7 @@ void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
 }
 
 void Storage::save(const Image& image, const Checkpoint& checkpoint) {
-  adopt({.birth = image.ledger().birth});
+  adopt_run_of(image);
   // The stored scan may have a confirmed write, and a start takes the highest for the newest.
   if (checkpoint.scan < offered_.scan) return;
   waiting_ = checkpoint;
@@ -88,7 +88,7 @@ void Storage::note_start(Epoch epoch, const wire::Pedigree& pedigree) {
 void Storage::agree_to(Epoch start, wire::Birth birth, const wire::Pedigree& pedigree,
                        bool is_resume) {
   const Epoch abandoned = start_.abandoned;
-  adopt({.started = start, .birth = birth, .pedigree = pedigree});
+  adopt({.started = start, .birth = birth, .pedigree = pedigree}, true);
   start_.pedigree.join(pedigree);
   // It may have given up this very start, before its own request came.
   if (abandoned <= start) start_.abandoned = abandoned;
@@ -103,14 +103,20 @@ void Storage::abandon(Epoch start) {
   save_start();
 }
 
-void Storage::adopt(const StartRecord& record) {
+void Storage::adopt_run_of(const Image& image) {
+  const Ledger& ledger = image.ledger();
+  if (ledger.birth != birth()) adopt({.birth = ledger.birth}, ledger.members().seats != 0);
+}
+
+void Storage::adopt(const StartRecord& record, bool has_members) {
   if (is_kin(record)) return;
   is_current_ = false;
-  // The members of an earlier birth serve until this run states its own.
+  // The members of an earlier birth serve only until this run has stated its own.
   const wire::Membership known = membership();
-  const bool outranks_run = record.birth < known.birth || record.birth == birth();
-  start_.membership = outranks_run ? wire::Membership() : known;
-  if (known && outranks_run) context_.take_membership({});
+  const bool is_void = record.birth < known.birth || record.birth == birth() ||
+                       (record.birth > known.birth && !has_members);
+  start_.membership = is_void ? wire::Membership() : known;
+  if (known && is_void) context_.take_membership({});
   if (record.birth == birth() && record.pedigree.covers(stored_pedigree_)) {
     // Only its start is a rival.
     start_.started = record.started;

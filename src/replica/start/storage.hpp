@@ -46,8 +46,9 @@ class Storage {
   void agree_to(Epoch start, wire::Birth birth, const wire::Pedigree& pedigree, bool is_resume);
   /// A start of its own, from the end of the last run, will never run.
   void abandon(Epoch start);
-  /// Sets aside all that it knows, if that is of another birth or a rival run.
-  void adopt(const StartRecord& record);
+  /// Sets aside all that it knows, if that is of another birth or a rival run. Unless that run
+  /// `has_members` of its own, it goes by the seats that the layout counts.
+  void adopt(const StartRecord& record, bool has_members);
   /// It has learnt the latest start that it may have agreed to and forgotten.
   void make_current(Epoch start);
   /// It has done so from a run that has every confirmed write.
@@ -100,7 +101,7 @@ class Storage {
   [[nodiscard]] bool start_confirmed() const {
     return !is_under_test_ && confirmed_start_.started == started() &&
            confirmed_start_.birth == birth() && confirmed_start_.pedigree == pedigree() &&
-           confirmed_start_.membership == membership();
+           confirmed_start_.membership == membership() && confirmed_start_.memory == start_.memory;
   }
 
  private:
@@ -109,6 +110,7 @@ class Storage {
     is_hurried_ = urgent;
   }
   void tell_of_receipt();
+  void adopt_run_of(const Image& image);
 
   Context& context_;
   Checkpoint offered_;

@@ -16,6 +16,7 @@ void Members::arrange(const Spec& spec, const wire::Membership& known) {
     const SeatPlace& place = places[seat];
     if (place.closed) closed |= bit(seat);
     if (place.lane.port == 0) continue;
+    laid_out_ |= bit(seat);
     if (!place.closed) wanted_ |= bit(seat);
     layout_ = Random(std::uint64_t{place.host} << 32 | (layout_ + 2 * seat + place.closed)).next();
   }

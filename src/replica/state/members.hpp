@@ -23,6 +23,13 @@ class Members {
   [[nodiscard]] std::uint64_t open() const { return open_; }
   /// The seats that the layout is to end with. Some may be no members yet.
   [[nodiscard]] std::uint64_t wanted() const { return wanted_; }
+  /// The seats that are no members, but that a start must hear. One disk stores the step from a set
+  /// of one or two. If that disk has gone back, only these seats know that they have come in since.
+  [[nodiscard]] std::uint64_t possible_successors() const {
+    return in_each_set([](std::uint64_t set) { return outlasts_a_disk(std::popcount(set)); })
+               ? 0
+               : laid_out_ & ~all();
+  }
   /// How many seats the controller can do its work with.
   [[nodiscard]] int count() const { return std::popcount(change_live_ ? open_ : seats_); }
 
@@ -55,6 +62,8 @@ class Members {
     return is_majority_of(seats, seats_) && is_half_of(seats, former_);
   }
 
+  /// Whether a step from a set of so many is still known if one disk forgets it.
+  static constexpr bool outlasts_a_disk(int members) { return members > 2; }
   static bool is_majority_of(std::uint64_t seats, std::uint64_t set) {
     return 2 * std::popcount(seats & set) > std::popcount(set);
   }
@@ -75,6 +84,8 @@ class Members {
   std::uint8_t hosted_ = 0;
   std::uint8_t open_ = 0;
   std::uint8_t wanted_ = 0;
+  /// Every seat to which the layout gives a host.
+  std::uint8_t laid_out_ = 0;
   bool change_live_ = false;
   bool are_known_ = false;
   std::uint32_t layout_ = 0;

@@ -23,6 +23,37 @@ class StoppedCase(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
         return (self.folder / "errors.log").read_text()
 
 
+class LoneHostTest(StoppedCase):
+    def lay_out(self):
+        self.lines["lone"] = {"port": 2, "hosts": ["a"], "standbys": 0}
+        self.describe()
+        self.run_vplc("check", self.plant)
+
+    def describe(self):
+        super().describe()
+        self.controllers = ["steady"]
+
+    def deploy_without_a(self, edit):
+        self.kill("a")
+        (self.folder / "data" / "a").rename(self.folder / "on-another-machine")
+        self.rewrite_plant(edit(self.plant.read_text()))
+        return self.run_vplc("deploy", self.plant, statuses=(3,)).stderr
+
+    def test_seats_that_are_no_members_prove_nothing(self):
+        self.edit(2)
+        alone = 'hosts = ["a"]\nstandbys = 0\n'
+        said = self.deploy_without_a(lambda text: text.replace(alone, ""))
+        self.assertIn("lone: it is not on the disk of a", said)
+
+    def test_what_it_does_after_a_power_loss_must_reach_its_disk(self):
+        self.wait_for_state("degraded", ["lone"])
+        self.rewrite_plant(self.plant.read_text().replace(
+            "standbys = 0\n", 'standbys = 0\nafter_power_loss = "restart"\n'))
+        self.run_vplc("deploy", self.plant)
+        said = self.deploy_without_a(lambda text: text.replace('"restart"', '"wait"'))
+        self.assertIn("lone: it is not on the disk of a", said)
+
+
 class LateEtcdTest(StoppedCase):
     def setUp(self):
         super().setUp()

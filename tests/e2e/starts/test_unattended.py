@@ -62,7 +62,7 @@ class UnattendedTest(UnattendedCase):
         self.plant.write_text(self.plant.read_text().replace(old, new))
         return self.run_vplc("deploy", self.plant).stdout
 
-    def test_it_runs_again_after_one_server_has_outlived_the_others(self):
+    def restart_after_one_server_has_outlived_the_others(self):
         self.begin('period = "50ms"', 'period = "50ms"\nstandbys = 2')
         self.signal_host("host1", signal.SIGKILL)
         self.wait_for(lambda: self.status_of("line")["standbys"] in (["host2"], ["host3"]), "two")
@@ -72,8 +72,15 @@ class UnattendedTest(UnattendedCase):
         self.wait_for(lambda: self.status_of("line")["cycle"] > until, "two seconds of scans")
         self.cut_the_power_and_boot()
         self.wait_for(self.restarts, "the restart")
-        self.assertNotIn("operator", self.status_of("line").get("halts", []))
         self.assertEqual(self.read("line", "Setpoint"), 4711)
+        return self.status_of("line").get("halts", [])
+
+    def test_it_comes_back_stopped_after_one_server_has_outlived_the_others(self):
+        self.assertIn("operator", self.restart_after_one_server_has_outlived_the_others())
+
+    def test_it_runs_again_after_that_if_the_disks_are_trusted(self):
+        self.plant.write_text("trust_disks = true\n" + self.plant.read_text())
+        self.assertNotIn("operator", self.restart_after_one_server_has_outlived_the_others())
 
     def test_it_runs_again_and_the_program_and_the_history_know_of_the_lost_scans(self):
         self.begin()
