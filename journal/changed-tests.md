@@ -836,5 +836,6 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | Two tests of `Drive` that skip ten periods or more set a `MaxLag` first | With none, the axis now stops before it sends such a step, which `Feedback.AStallNeverStepsATargetByOverFivePeriods` tests |
 | The auditor lets time pass, and the reference lets the program fault, in a scan that is marked as kept | The program did run in it, [up to its fault](logix-faults.md) |
 | `test_it_runs_again_after_one_server_has_outlived_the_others` became two tests. By default it must come back stopped, and the old demand holds with `trust_disks` | The old outcome [lost a stop](bugs/restart-misses-the-last-hosts-stop.md) |
+| `StaggeredPowerCut.AControllerThatMayRestartDoesSoUnlessItWasStopped` changed in the same way, and has a new name | The same |
 | With five hosts or more, `AbsentHost.ARestartKeepsEveryWriteWhicheverItIs` and `AnotherMayBeAbsentAtEachRestart` leave the couplers on. `Unattended.ItWaitsForAHostThatMayHaveRunOnAlone` has the other case | The same |
 | `spec/confirms` has no `limit-lone-restarts`, and `lone-stop-restarts` now takes the rule out. In `spec/members`, a starter that is told of later members knows that the run began | A restart has the rules of `lone-stop`. The code stores a start with the members, and `members-start-unknown` still breaks without that |

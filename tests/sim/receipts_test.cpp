@@ -218,16 +218,21 @@ TEST(SoundDisks, NorDoesAPowerCutJustAfterAResume) {
   }
 }
 
-TEST(StaggeredPowerCut, AControllerThatMayRestartDoesSoUnlessItWasStopped) {
-  for (const bool is_stopped : {false, true}) {
-    for (const std::uint32_t hosts : {1, 2, 3, 4}) {
-      Scenario plant({.hosts = hosts, .period = 10ms, .clients = 0, .restarts_unasked = true});
-      leave_alone(plant, 5s);
-      if (is_stopped) stop(plant);
-      black_out(plant);
-      plant.world.start_hosts();
-      EXPECT_EQ(plant.stays_safe(), is_stopped) << hosts;
-      EXPECT_EQ(plant.world.status(0).halts.by_operator, is_stopped) << hosts;
+TEST(StaggeredPowerCut, AControllerThatMayRestartRunsOnlyIfItCannotHaveLostAStop) {
+  for (const bool is_trusted : {false, true}) {
+    for (const bool is_stopped : {false, true}) {
+      for (const std::uint32_t hosts : {1, 2, 3, 4}) {
+        Shape shape{.hosts = hosts, .period = 10ms, .clients = 0, .restarts_unasked = true};
+        shape.trusts_disks = is_trusted;
+        Scenario plant(shape);
+        leave_alone(plant, 5s);
+        if (is_stopped) stop(plant);
+        black_out(plant);
+        plant.world.start_hosts();
+        const bool stays = is_stopped || (hosts > 1 && !is_trusted);
+        EXPECT_EQ(plant.stays_safe(), stays) << hosts;
+        EXPECT_EQ(plant.world.status(0).halts.by_operator, stays) << hosts;
+      }
     }
   }
 }
