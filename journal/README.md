@@ -21,6 +21,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | Fault routines run in place of the instruction, links carry messages, and code that nothing calls needs no support | [Real machines' projects](real-projects.md) |
 | | A program changes between two scans, and each value is carried, read afresh or asked about | [Online change](online-change.md), [values after a change](values-after-a-change.md) |
 | | A slow task runs in slices of counted work, on shared variables | [Task slices](task-slices.md) |
+| | Deploys, backups, restores and shutdowns wait between runs, and keep the same values | [One barrier](run-barrier.md), [one carry](one-carry.md) |
 | | An axis is a variable, and its position is a function of the time | [Motion](motion.md) |
 | | A setpoint is taken only if the axis can stop from it, and the host tells an axis of each break | [Limits and breaks](motion-limits-and-breaks.md) |
 | | A Logix fault routine runs where the real statements would fault, and its writes stay | [Logix faults](logix-faults.md) |

@@ -839,3 +839,6 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `StaggeredPowerCut.AControllerThatMayRestartDoesSoUnlessItWasStopped` changed in the same way, and has a new name | The same |
 | With five hosts or more, `AbsentHost.ARestartKeepsEveryWriteWhicheverItIs` and `AnotherMayBeAbsentAtEachRestart` leave the couplers on. `Unattended.ItWaitsForAHostThatMayHaveRunOnAlone` has the other case | The same |
 | `spec/confirms` has no `limit-lone-restarts`, and `lone-stop-restarts` now takes the rule out. In `spec/members`, a starter that is told of later members knows that the run began | A restart has the rules of `lone-stop`. The code stores a start with the members, and `members-start-unknown` still breaks without that |
+| Three tests of `backup_test.cpp` expect the comments that state types | A backup has those now. They still compare the whole text |
+| `AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun` waits for each of its two runs | An owed event no longer counts as a run under way, since a deploy carries it |
+| `LeaveTheIdOfAProgramThatHasNone` and `PlanNamesAMeaningThatChangesThoughNoFileDoes` expect an equal id under the rules of 0.7 and 0.8, and not under the newest | Under the rules of 0.9 the id covers the whole layout |

@@ -7,4 +7,4 @@
 - **Cause.** Only variables of pointer types raised the risk.
 - **Fix.** The checker notes an assignment of an address to an integer that outlasts the call. A deploy that moves a variable of such a program asks.
 - **Test.** `OnlineChange.AsksBeforeItMovesVariablesUnderAnAddressInAnInteger`.
-- **Left.** An address that reaches the integer through a function's result or a temporary integer is not seen.
+- **Later.** [Functions and temporaries are followed too](address-reaches-an-integer-unseen.md).

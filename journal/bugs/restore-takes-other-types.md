@@ -7,4 +7,4 @@
 - **Cause.** It used the lenient parser of clients' writes.
 - **Fix.** A plain number does not fit a time, a string or an enumeration, nor a list an array of more dimensions.
 - **Test.** `Restore.TakesNoNumberForAVariableThatIsNoneNow`.
-- **Left.** A backup states no types, so a `TON`'s line still fits a `TOF`.
+- **Later.** [A backup now states its types](restore-puts-a-ton-into-a-tof.md).

@@ -7,12 +7,14 @@
 #include "api/backup.hpp"
 #include "api/restore_draft.hpp"
 #include "api/retained_columns.hpp"
+#include "api/saved_types.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "base/number.hpp"
 #include "client/call.hpp"
 #include "st/front/text/lexer.hpp"
+#include "st/image/stored_layout.hpp"
 #include "st/types/value.hpp"
 
 namespace vplc::api {
@@ -104,9 +106,9 @@ std::string doubt_of(std::string_view what) {
 }
 
 /// `places` counts those of all calls. If `needs_legend`, an index that stands for a value of an
-/// enumeration is refused.
+/// enumeration is refused. `is_in_order`: the user states that no edit has shifted any element.
 Target find_target(const st::Program& program, const Legend& legend, bool needs_legend,
-                   std::string name, std::size_t& places) {
+                   bool is_in_order, std::string name, std::size_t& places) {
   Target target;
   for (std::size_t dots = 0; (dots = name.find("..")) != std::string::npos;) {
     const std::size_t open = name.rfind('[', dots);
@@ -125,7 +127,13 @@ Target find_target(const st::Program& program, const Legend& legend, bool needs_
       throw InputError(doubt_of(fmt::format("the values of {} that choose the elements of {}",
                                             array.type->indexed_by->name, array.name)));
     }
-    const auto moves = legend.moves_in(*array.type);
+    if (const st::Type* const shifted = is_in_order ? nullptr : legend.shifts(array)) {
+      throw InputError(fmt::format(
+          "the values of {} have other numbers now, and may choose the elements of {}. Put those "
+          "in their new order, and add --by-position",
+          shifted->name, array.name));
+    }
+    const auto moves = legend.moves_in(array);
     std::vector<std::optional<std::int64_t>> steps;
     for (const std::optional<std::int64_t>& outer : target.steps) {
       for (std::int64_t index = *low; index <= *high; ++index) {
@@ -219,6 +227,26 @@ void require_own_kind(const Target& target, std::string_view value, bool names_e
         fmt::format("{} is now {}, which {:.40} is not", target.tag.name, type.name, value));
 }
 
+/// In a list, a number is taken for a value of an enumeration only if it was saved as that.
+/// `legend` is null if the backup has those values by name.
+void require_own_numbers(const Target& target, std::string_view value, const Legend* legend) {
+  const st::Type& type = *target.tag.type;
+  if (!target.is_list || !type.is(st::Kind::enumeration)) return;
+  const std::string_view first = st::trimmed(value.substr(1, value.find_first_of(",]") - 1));
+  if (!parse_number<double>(first) || (legend != nullptr && legend->confirms(type.root()))) return;
+  throw InputError(fmt::format("{} is now {}, and the backup has numbers that may stand for others",
+                               target.tag.name, type.name));
+}
+
+/// Empty unless the column may have addresses that were saved under another layout.
+std::string stale_addresses(const Column& column, bool has_same_places) {
+  if (has_same_places || !holds_addresses(column)) return "";
+  return fmt::format(
+      "{} may be an address, and variables may have moved since the backup. If none has, add "
+      "--by-position",
+      column.name);
+}
+
 std::optional<Duration> saved_clock(std::string_view text) {
   const std::size_t at = text.find(kClockHeading);
   if (at == std::string_view::npos) return std::nullopt;
@@ -304,11 +332,14 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
   RestoreDraft draft(program);
   std::vector<std::string> lost_steps;
   const Names by_path = names_by_path(program);
-  const Legend legend(sources.front().text, draft.columns());
+  const Legend legend(sources.front().text, program, draft.columns());
   const Names owners = owners_by_name(program, headings);
   const bool goes_by_position = lacks_indexes(sources.front().text);
   const bool names_enumerations = has_headings(text);
   const bool is_in_order = text.find(kByPosition) != text.npos;
+  const bool lists_numbers = text.find(kListsByNumber) != text.npos;
+  const bool states_lists = lists_numbers || text.find(kListsByName) != text.npos ||
+                            (names_enumerations && text.size() < kLeastBytesByNumber);
   // A text with no heading was written for this program.
   const bool needs_legend =
       (goes_by_position || names_enumerations) && legend.empty() && !is_in_order;
@@ -317,7 +348,7 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
     try {
       // One that lacks indexes has only those that the user has added.
       const Target target =
-          find_target(program, legend, needs_legend && !goes_by_position,
+          find_target(program, legend, needs_legend && !goes_by_position, is_in_order,
                       name_within(program, by_path, owner, assignment.name), places);
       const st::Tag& tag = target.tag;
       // A member that a VAR_CONFIG has made an input has nothing to take back.
@@ -332,6 +363,8 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
                          ". Otherwise give them, as in Recipe[1..3] := [5, 6, 7];");
       }
       require_own_kind(target, assignment.value, names_enumerations);
+      if (states_lists && !is_in_order)
+        require_own_numbers(target, assignment.value, lists_numbers ? &legend : nullptr);
       const auto [outside, gives_unretained] = draft.assign(target, assignment.value);
       restoration.values += outside < target.steps.size() ? 1 : 0;
       if (gives_unretained)
@@ -347,6 +380,17 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
     }
     check_size(std::max(bytes, places));
   }
+  const SavedTypes types(program, sources.front().text);
+  const bool has_same_places =
+      is_in_order || !names_enumerations ||
+      std::ranges::none_of(draft.columns(), holds_addresses) ||
+      text.find(fmt::format("{}{:x}", kAddressesHeading, st::digest_of_places(program.layout()))) !=
+          text.npos;
+  for (std::string& misfit : draft.drop_misfits([&](const Column& column) {
+         const std::string other_type = types.misfit_of(column);
+         return other_type.empty() ? stale_addresses(column, has_same_places) : other_type;
+       }))
+    restoration.misfits.push_back(std::move(misfit));
   for (const std::string& step : lost_steps) draft.drop_chart_of(step);
   if (needs_legend && draft.drop_numbered_state())
     restoration.misfits.push_back(doubt_of("the edges and feedback wires of diagrams"));

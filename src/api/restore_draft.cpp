@@ -147,6 +147,20 @@ bool RestoreDraft::drop_numbered_state() {
   return had_any;
 }
 
+std::vector<std::string> RestoreDraft::drop_misfits(
+    const std::function<std::string(const Column&)>& misfit_of) {
+  std::vector<std::string> misfits;
+  for (const Column& column : columns_) {
+    if (std::ranges::none_of(column.offsets, [&](std::uint32_t at) { return given_[at] != 0; }))
+      continue;
+    std::string misfit = misfit_of(column);
+    if (misfit.empty()) continue;
+    drop(column);
+    if (misfits.empty() || misfits.back() != misfit) misfits.push_back(std::move(misfit));
+  }
+  return misfits;
+}
+
 void RestoreDraft::settle_hidden_state(const Legend& legend) {
   for (const Column& column : columns_) {
     if (column.variable == nullptr || column.unit == nullptr) continue;

@@ -34,6 +34,9 @@ class RestoreDraft {
   void drop_chart_of(const std::string& step);
   /// Takes back the edges and feedback wires of diagrams. False if it had none.
   bool drop_numbered_state();
+  /// Takes back each column that has been given a value, and of which `misfit_of` gives a sentence.
+  /// Returns those sentences, each once.
+  std::vector<std::string> drop_misfits(const std::function<std::string(const Column&)>& misfit_of);
   /// Keeps the state that the compiler has added from contradicting the present program.
   void settle_hidden_state(const Legend& legend);
   /// Puts what library blocks have read from the saved run's clock on the present one.

@@ -58,6 +58,8 @@ void collect(const Column& whole, bool retained, Structures structures, std::vec
                 .type = type.element,
                 .is_list = true,
                 .owner = whole.owner,
+                .root = whole.root,
+                .chain = whole.chain,
                 .indexes = whole.indexes};
     if (type.indexed_by != nullptr) part.indexes.push_back(type.indexed_by);
     for (const std::uint32_t offset : whole.offsets) {
@@ -83,6 +85,7 @@ void collect(const Column& whole, bool retained, Structures structures, std::vec
       part.is_never_stored = whole.variable != nullptr && whole.variable->is_never_stored;
     }
     part.variable = &field;
+    part.chain.push_back(&field);
     part.unit = &type.root();
     for (std::uint32_t& offset : part.offsets) offset += field.offset;
     collect(part, field.retained || (retained && !field.non_retain), structures, into);
@@ -98,6 +101,10 @@ std::string owner_of(const st::Tag& tag) {
   return of_program ? tag.path.substr(0, tag.path.find('.')) : "";
 }
 
+bool holds_addresses(const Column& column) {
+  return column.type->is_integer() && column.chain.back()->holds_address;
+}
+
 std::vector<Column> retained_columns(const st::Program& program, Structures structures) {
   std::vector<Column> columns;
   for (const st::Tag& tag : program.tags()) {
@@ -110,7 +117,9 @@ std::vector<Column> retained_columns(const st::Program& program, Structures stru
              .bit = tag.bit,
              .owner = owner_of(tag),
              .variable = tag.declaration,
-             .unit = tag.instance != nullptr ? tag.instance->type : nullptr},
+             .unit = tag.instance != nullptr ? tag.instance->type : nullptr,
+             .root = tag.name,
+             .chain = {tag.declaration}},
             tag.retained, structures, columns);
   }
   return columns;

@@ -30,12 +30,18 @@ struct Column {
   /// The declaration of the variable or member, and the type that has it. Either may be null.
   const st::Variable* variable = nullptr;
   const st::Type* unit = nullptr;
+  /// The name of the whole variable, and the declarations from that down to this member.
+  std::string root;
+  std::vector<const st::Variable*> chain;
   /// The enumerations that index the arrays around it.
   std::vector<const st::Type*> indexes;
 };
 
 /// The variable's PROGRAM, or its list of globals with a '/' after it. Empty if its name says that.
 std::string owner_of(const st::Tag& tag);
+
+/// Whether the column has integers in which the program may keep addresses.
+bool holds_addresses(const Column& column);
 
 enum class Structures : std::uint8_t { whole_if_plain, by_member };
 
@@ -48,6 +54,15 @@ Bytes retained_bits(const st::Program& program);
 
 /// The comment that gives the clock of the saved run in nanoseconds, if any value depends on it.
 inline constexpr std::string_view kClockHeading = "// The controller's clock was at ";
+/// The comment that tells which layout such addresses belong to, by `st::digest_of_places`.
+inline constexpr std::string_view kAddressesHeading = "// Addresses are those of the layout ";
+/// A backup has an enumeration's values as numbers only if their names would not fit, so never one
+/// that is shorter than this. From release 0.9.0 on, a longer one has one of the two comments.
+inline constexpr std::size_t kLeastBytesByNumber = 16 << 10;
+inline constexpr std::string_view kListsByName =
+    "// Lists have the names of an enumeration's values";
+inline constexpr std::string_view kListsByNumber =
+    "// Lists have the numbers of an enumeration's values";
 /// The comments that say whose the variables after them are.
 inline constexpr std::string_view kProgramHeading = "// Of the PROGRAM ";
 inline constexpr std::string_view kOthersHeading = "// Of the whole controller";

@@ -318,7 +318,7 @@ const Registration kRestore({
         {"--from", &from, "Allow a backup of this other controller"},
         {"--partial", &partial, "Restore the values that fit, even if others do not"},
         {"--by-position", &by_position,
-         "For a backup of 0.6.0 or earlier: arrays and networks are in the order that they had"},
+         "The backup has its elements and addresses in the order that the program wants now"},
     },
     restore,
 });

@@ -9,6 +9,7 @@
 #include "st/input_differences.hpp"
 #include "st/links.hpp"
 #include "st/lost_scans.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::st {
 namespace {
@@ -59,7 +60,10 @@ void CarryPlan::clear(Region to) {
 
 void CarryPlan::repeat(Repeat repeat, const std::function<void()>& plan_first) {
   const std::size_t outer = std::exchange(closed_steps_, steps_.size());
+  const std::size_t counts = counts_.size();
   plan_first();
+  for (Step& count : std::span(counts_).subspan(counts))
+    count.repeats.insert(count.repeats.begin(), repeat);
   const std::span<Step> added = std::span(steps_).subspan(std::exchange(closed_steps_, outer));
   if (added.size() == 1 && added[0].is_single_copy() && added[0].mask == UINT8_MAX &&
       added[0].from.size == repeat.old_stride && repeat.new_stride == repeat.old_stride) {
@@ -125,7 +129,7 @@ void CarryPlan::warn(const std::string& risk) {
 
 void CarryPlan::warn_if_negative(Region count, const std::string& risk) {
   warn(risk);
-  counts_.push_back(count);
+  counts_.push_back({.from = count});
   risks_of_counts_.insert(risk);
 }
 
@@ -135,9 +139,14 @@ void CarryPlan::warn_if_edited(const std::string& risk) {
 }
 
 bool CarryPlan::endangers(ByteView old_image, bool is_unedited) const {
-  const auto is_negative = [&](Region count) { return old_image[count.end() - 1] > INT8_MAX; };
+  bool is_negative = false;
+  for (const Step& count : counts_) {
+    for_each_element(count.repeats, count.from, {}, [&](Region from, Region /*to*/) {
+      is_negative = is_negative || old_image[from.end() - 1] > INT8_MAX;
+    });
+  }
   const std::size_t excused = risks_of_counts_.size() + (is_unedited ? risks_of_edits_.size() : 0);
-  return risks_.size() > excused || std::ranges::any_of(counts_, is_negative);
+  return risks_.size() > excused || is_negative;
 }
 
 std::string RemovedStep::objection() const {
@@ -226,7 +235,7 @@ std::vector<Region> CarryPlan::sources() const {
     if (is_read.size() < from.end()) is_read.resize(from.end());
     std::fill_n(is_read.begin() + from.offset, from.size, true);
   };
-  for (const Region count : counts_) note(count, {});
+  for (const Step& count : counts_) for_each_element(count.repeats, count.from, {}, note);
   for (const Step& step : steps_) for_each_element(step.repeats, step.from, step.to, note);
   std::vector<Region> joined;
   for (std::uint32_t at = 0; at < is_read.size(); ++at) {
@@ -273,6 +282,7 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
       return true;
     });
   }
+  carry_events(from, to, plan);
   if (from.links() == nullptr) return plan;
   end_links(*from.links(), to, plan);
   if (to.links() != nullptr) carry_links(*from.links(), *to.links(), plan);

@@ -80,8 +80,7 @@ class CarryPlan {
   /// A risk only if the old image is another program's, which its layout cannot show.
   void warn_if_edited(const std::string& risk);
 
-  /// `new_image` holds initial values. Allocates only to convert a string of another length, or to
-  /// add to `losses`, which may be null.
+  /// `new_image` holds initial values. Allocates only to add to `losses`, which may be null.
   void apply(ByteView old_image, ByteSpan new_image, std::vector<std::string>* losses) const;
   /// For each byte of a new image of that size, the bits that `apply` may set.
   [[nodiscard]] Bytes bits_set(std::size_t image_bytes) const;
@@ -136,7 +135,8 @@ class CarryPlan {
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
   std::vector<RemovedStep> removed_steps_;
-  std::vector<Region> counts_;
+  /// Only their `from` and `repeats` count.
+  std::vector<Step> counts_;
   std::set<std::string> risks_of_counts_;
   std::set<std::string> risks_of_edits_;
 };

@@ -5,7 +5,9 @@
 #include "base/error.hpp"
 #include "st/calendar.hpp"
 #include "st/carry_plan.hpp"
+#include "st/declarations.hpp"
 #include "st/emit/task_inputs.hpp"
+#include "st/emit/task_tables.hpp"
 #include "st/front/folders.hpp"
 #include "st/given_values.hpp"
 #include "st/image/layout.hpp"
@@ -38,12 +40,6 @@ bool may_use(const SlowTask& task, std::uint64_t first_bit, std::uint64_t end_bi
   });
 }
 
-TaskRecord record_at(ByteView image, std::uint32_t offset) {
-  TaskRecord record;
-  std::memcpy(&record, &image[offset], sizeof record);
-  return record;
-}
-
 class CompiledProgram final : public Program {
  public:
   CompiledProgram(Origin origin, Translation translation, const CompileOptions& options)
@@ -51,6 +47,8 @@ class CompiledProgram final : public Program {
         module_(std::move(translation.module)),
         plan_(translation.plan),
         slow_tasks_(std::move(translation.slow_tasks)),
+        sliced_tasks_(list_sliced_tasks(translation.emitted, options.dialect.rules)),
+        event_tasks_(list_event_tasks(*module_, plan_, translation.emitted)),
         task_records_(std::move(translation.emitted.task_records)),
         sites_(std::move(translation.emitted.fault_sites)),
         places_(std::move(translation.places)),
@@ -72,7 +70,7 @@ class CompiledProgram final : public Program {
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
     join_twins(image_);
     Layout layout =
-        describe_layout(*module_, tags, of_blocks, twins_, writes, plan_.scratch, options.period);
+        describe_layout(*module_, tags, of_blocks, twins_, writes, plan_.scratch, options);
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     separate_names(tags);
@@ -169,9 +167,12 @@ class CompiledProgram final : public Program {
   }
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] const Meanings& meanings() const { return meanings_; }
+  [[nodiscard]] const Module& module() const { return *module_; }
   [[nodiscard]] const ImagePlan& plan() const { return plan_; }
   [[nodiscard]] const TagIndex& index() const { return tags_; }
   [[nodiscard]] const auto& task_records() const { return task_records_; }
+  [[nodiscard]] std::span<const SlicedTask> sliced_tasks() const { return sliced_tasks_; }
+  [[nodiscard]] std::span<const EventTask> event_tasks() const { return event_tasks_; }
 
   [[nodiscard]] Bytes set_up_with(std::span<const GivenValue> values) const {
     if (values.empty() || module_->start.body.empty()) return image_;
@@ -283,6 +284,8 @@ class CompiledProgram final : public Program {
   std::unique_ptr<const Module> module_;  ///< Owns the types that tags point to.
   ImagePlan plan_;
   std::vector<SlowTask> slow_tasks_;
+  std::vector<SlicedTask> sliced_tasks_;
+  std::vector<EventTask> event_tasks_;
   decltype(EmittedProgram::task_records) task_records_;
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> places_;
@@ -326,6 +329,12 @@ std::span<const Warning> warnings_in(const Program& program) {
   return compiled != nullptr ? compiled->all_warnings() : std::span<const Warning>();
 }
 
+const Module& declarations_of(const Program& program) {
+  static const Module kNone;
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->module() : kNone;
+}
+
 const Origin& origin_of(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   if (compiled == nullptr) throw InputError("this host has not been able to load the program");
@@ -350,6 +359,16 @@ std::span<const TaskQueue> task_queues(const Program& program) {
 bool keeps_faulted_scan(const Program& program, ByteView image) {
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr && compiled->has_faulted_routine(image);
+}
+
+std::span<const SlicedTask> sliced_tasks_of(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->sliced_tasks() : std::span<const SlicedTask>();
+}
+
+std::span<const EventTask> event_tasks_of(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->event_tasks() : std::span<const EventTask>();
 }
 
 std::optional<std::uint32_t> late_mark_of(const Program& program) {

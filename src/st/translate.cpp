@@ -10,6 +10,7 @@
 #include "st/front/folders.hpp"
 #include "st/front/stand_ins.hpp"
 #include "st/front/text/parser.hpp"
+#include "st/image/kept_addresses.hpp"
 #include "st/image/lasting_in_outs.hpp"
 #include "st/image/late_sources.hpp"
 #include "st/image/loose_indexes.hpp"
@@ -176,6 +177,7 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
   result.late_sources = find_late_sources(*result.module);
   result.module->lasting_in_outs = find_lasting_in_outs(*result.module);
   result.module->loose_indexes = find_loose_indexes(*result.module);
+  result.module->keeps_addresses = find_kept_addresses(*result.module);
   result.module->lent = std::move(result.emitted.lent);
   result.slow_tasks = list_slow_tasks(*result.module, result.plan);
   // Only the declarations are needed from here on, and a host keeps them for as long as it runs.

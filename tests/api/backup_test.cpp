@@ -52,6 +52,8 @@ Steps[1..2].Hold := [T#1s500ms, T#0ms];
 Small := -128;
 First := FALSE;
 Second := TRUE;
+// The type of Motors is MOTOR
+// The program's blocks are MOTOR
 )";
   EXPECT_EQ(after_restoring(text), text);
   EXPECT_THAT(read_backup(*program_, text).untouched, IsEmpty());
@@ -69,9 +71,10 @@ Many[1..2].a := [TRUE, FALSE];
 Many[1..2].b := [FALSE, TRUE];
 Many[1..2].c := [TRUE, TRUE];
 )";
-  EXPECT_EQ(
-      after_restoring(bits + "Left := (PV := -25536, Q := TRUE, CV := 0);"),
-      bits + "Left := (CD := FALSE, LD := FALSE, PV := 40000, Q := TRUE, CV := 0, M := FALSE);\n");
+  EXPECT_EQ(after_restoring(bits + "Left := (PV := -25536, Q := TRUE, CV := 0);"),
+            bits +
+                "Left := (CD := FALSE, LD := FALSE, PV := 40000, Q := TRUE, CV := 0, M := FALSE);\n"
+                "// The type of Left is CTD (library)\n");
   EXPECT_THAT(read_backup(*program_, "Left := (CV := -3);").misfits,
               testing::ElementsAre(testing::HasSubstr("-3 is outside the range of WORD")));
   EXPECT_THAT(read_backup(*program_, "One := (b := TRUE);").untouched,
@@ -151,7 +154,9 @@ TEST_F(Backup, LeavesOutTheNonRetainMembersOfARetainedInstance) {
              "FUNCTION_BLOCK Pump VAR Hours : INT; END_VAR VAR NON_RETAIN Running : BOOL; END_VAR "
              "END_FUNCTION_BLOCK PROGRAM Line VAR RETAIN Feed : Pump; END_VAR END_PROGRAM");
   program_ = st::compile({folder_ / "pump.st"}, {.cache_folder = folder_});
-  EXPECT_EQ(after_restoring("Feed.Hours := 3;"), "// Of the PROGRAM Line\nFeed.Hours := 3;\n");
+  EXPECT_EQ(after_restoring("Feed.Hours := 3;"),
+            "// Of the PROGRAM Line\nFeed.Hours := 3;\n// The type of Feed is PUMP\n"
+            "// The program's blocks are PUMP\n");
 }
 
 class ChangedProgram : public Backup {

@@ -45,9 +45,13 @@ TEST_F(Upgrade, PlanNamesAMeaningThatChangesThoughNoFileDoes) {
   Revision earlier = present;
   for (auto& [name, sources] : earlier.controllers) sources.dialect.rules = Level::k0_7;
   EXPECT_EQ(preview(plant, plant, earlier, present, {}).text,
+            "same:\n  compiled by the rules of 0.9, and no longer by those of 0.7\n"
             "bits:\n  compiled by the rules of 0.9, and no longer by those of 0.7\n"
-            "  > bits.st:2:6: this now takes its number of places modulo 32, as in CODESYS\n"
-            "same:\n  the same program, now under the rules of 0.9\n");
+            "  > bits.st:2:6: this now takes its number of places modulo 32, as in CODESYS\n");
+  Revision last = present;
+  for (auto& [name, sources] : last.controllers) sources.dialect.rules = Level::k0_8;
+  EXPECT_THAT(preview(plant, plant, earlier, last, {}).text,
+              HasSubstr("same:\n  the same program, now under the rules of 0.8\n"));
   EXPECT_THAT(preview(plant, plant, present, earlier, {}).text, HasSubstr("undone at bits.st:2:6"));
 
   const plant::Plant stated = with(R"(, tool = "twincat", order = "file", strings = "utf-8")");

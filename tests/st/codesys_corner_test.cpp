@@ -219,7 +219,7 @@ TEST(CodesysCorners, LeaveTheIdOfAProgramThatHasNone) {
       "q : BOOL; d : DWORD; t : TIME; i : INT;",
       "INITIAL_STEP A: q(L, T#1s); Work(SD, T#2s); END_STEP ACTION Work: d := SHL(d, 31); t := t "
       "* 2 + A.T / 3; FOR i := 1 TO 9 DO IF q THEN EXIT; END_IF; END_FOR; END_ACTION");
-  EXPECT_EQ(compile_text(source, codesys())->fingerprint(),
+  EXPECT_EQ(compile_text(source, codesys(Level::k0_8))->fingerprint(),
             compile_text(source, codesys(Level::k0_7))->fingerprint());
 }
 

@@ -735,5 +735,110 @@ TEST(OnlineChange, WaitsWhileARemovedActionThatIsAnInOutIsOn) {
   EXPECT_EQ(objection("Lent(R);", "FALSE"), "");
 }
 
+TEST(OnlineChange, GivesAnotherIdToAllThatAStateIsSavedBy) {
+  for (const std::string& source :
+       {"TYPE E : (First, <<A, B|B, A>>, Last); END_TYPE " +
+            retaining("v : ARRAY[First..Last] OF INT;"),
+        std::string("PROGRAM <<Filler|Capper>> VAR RETAIN n : INT; END_VAR END_PROGRAM")}) {
+    const Edit edit(source);
+    EXPECT_NE(edit.before.program().fingerprint(), edit.after.program().fingerprint()) << source;
+  }
+}
+
+TEST(OnlineChange, KeepsLocatedVariablesThatHaveOneName) {
+  const std::string source =
+      "FUNCTION_BLOCK Base METHOD Run VAR RETAIN n AT %MW2 : INT; END_VAR n := n + 1; END_METHOD "
+      "PROPERTY Speed : INT GET VAR RETAIN s AT %QW0 : INT; END_VAR Speed := s; END_GET "
+      "SET VAR RETAIN s AT %QW0 : INT; END_VAR s := Speed; END_SET END_PROPERTY END_FUNCTION_BLOCK "
+      "FUNCTION_BLOCK Own EXTENDS Base METHOD Run VAR RETAIN n AT %MW4 : INT; END_VAR n := n + 10; "
+      "SUPER^.Run(); END_METHOD END_FUNCTION_BLOCK " +
+      program_of("<<|more : INT;>> x : Own; speed : INT;",
+                 "x.Run(); x.Speed := 180; speed := x.Speed;");
+  for (const bool is_online : {true, false}) {
+    Edit edit(source);
+    edit.before.scan(2);
+    EXPECT_THAT(is_online ? edit.deploy() : edit.restart(), IsEmpty());
+    EXPECT_EQ(edit.after.get_all("Own.Speed.s"), "180");
+    EXPECT_THAT(edit.after.get_all("Own.Run.n Own.Run.n_2"), testing::AnyOf("20 2", "2 20"));
+  }
+}
+
+TEST(OnlineChange, KeepsTheStaticsOfARenamedBaseOrProgramOrAsks) {
+  const std::string unit = " VAR_STAT n : INT; END_VAR n := n + 1; seen := n; ";
+  const std::string seen = "VAR_GLOBAL seen : INT; END_VAR ";
+  const auto base = [&](const std::string& names, const std::string& child) {
+    return fmt::format(
+        "FUNCTION_BLOCK {0} {1} END_FUNCTION_BLOCK FUNCTION_BLOCK {2} EXTENDS {0} SUPER^(); "
+        "END_FUNCTION_BLOCK ",
+        names, unit, child);
+  };
+  for (const std::string& source :
+       {seen + base("<<Station|Unit>>", "Own") + program_of("x : Own;", "x();"),
+        seen + "PROGRAM <<Filler|Capper>>" + unit + "END_PROGRAM"}) {
+    Edit edit(source);
+    edit.before.scan(3);
+    EXPECT_THAT(edit.deploy(), IsEmpty());
+    edit.after.scan();
+    EXPECT_EQ(edit.after.get("seen"), "4") << source;
+  }
+  EXPECT_THAT(Edit(seen + base("<<A|B>>", "One") + base("<<C|D>>", "Two") +
+                   program_of("x : One; y : Two;", "x(); y();"))
+                  .deploy(),
+              Contains(HasSubstr("rename one unit at a time")));
+}
+
+TEST(OnlineChange, SeesAnAddressReachAnIntegerByAnyWay) {
+  const auto risks = [](std::string_view code) {
+    return Edit(
+               "FUNCTION Of_ : DWORD VAR_IN_OUT x : INT; END_VAR VAR_OUTPUT o : DWORD; END_VAR Of_ "
+               ":= "
+               "ADR(x); o := Of_; END_FUNCTION FUNCTION Put VAR_IN_OUT to_ : DWORD; END_VAR "
+               "VAR_INPUT "
+               "a : DWORD; END_VAR to_ := a; END_FUNCTION " +
+               program_of("<<|more : INT;>> n : INT; kept : DWORD; list : ARRAY[0..1] OF DWORD; "
+                          "END_VAR VAR_TEMP t : DWORD; p : POINTER TO DWORD;",
+                          code))
+        .deploy();
+  };
+  for (const char* code :
+       {"kept := Of_(n);", "t := ADR(n); list[1] := t + 2;", "Of_(n, o => kept);",
+        "Put(kept, Of_(n));", "p := ADR(kept); p^ := SEL(n > 0, 0, Of_(n));"})
+    EXPECT_THAT(risks(code), ElementsAre(HasSubstr("keeps in an integer"))) << code;
+  EXPECT_THAT(risks("t := Of_(n); p := t; kept := p^;"), IsEmpty());
+}
+
+TEST(OnlineChange, AsksBeforeTheLastArrayGrowsUnderAnAddress) {
+  EXPECT_THAT(Edit("TYPE S : STRUCT a<<|, b>> : DINT; END_STRUCT END_TYPE " +
+                   program_of("kept : DWORD; list : ARRAY[1..4] OF S;", "kept := ADR(list[3]);"))
+                  .deploy(),
+              ElementsAre(HasSubstr("keeps in an integer")));
+}
+
+TEST(OnlineChange, GivesNoMotionBlockTheStateOfAnother) {
+  Edit edit(program_of("m : <<MC_MoveRelative|MC_MoveAbsolute>>; r : <<RAMP_INT|RAMP_REAL>>;", ""));
+  edit.before.set("m.Done", "TRUE");
+  edit.before.set("r.OUT", "5");
+  edit.deploy();
+  EXPECT_EQ(edit.after.get_all("m.Done r.OUT"), "FALSE 0.0");
+}
+
+TEST(OnlineChange, AReferenceFollowsAConstant) {
+  Edit edit("VAR_GLOBAL <<|more : LINT;>> END_VAR VAR_GLOBAL CONSTANT Slow : INT := 200; END_VAR " +
+            program_of("r : REFERENCE TO INT; p : POINTER TO INT; n : INT;",
+                       "IF n = 0 THEN p := ADR(Slow); r REF= p^; END_IF; n := r + p^;"));
+  edit.before.scan();
+  edit.deploy();
+  EXPECT_EQ(edit.after.scan(), "");
+  EXPECT_EQ(edit.after.get("n"), "400");
+}
+
+TEST(OnlineChange, AStartAsksBeforeItNarrowsTheCountOfAnyElement) {
+  Edit edit("<<|{tool 'codesys'}>>" + retaining("c : ARRAY[1..3] OF CTUD;"));
+  const CarryPlan& plan = warm_restart(edit.before.program(), edit.after.program());
+  EXPECT_FALSE(plan.endangers(edit.before.image(), false));
+  edit.before.set("c[3].CV", "-5");
+  EXPECT_TRUE(plan.endangers(edit.before.image(), false));
+}
+
 }  // namespace
 }  // namespace vplc::st

@@ -387,6 +387,75 @@ TEST(TaskSlices, TheContinuousTaskOfLogixPausesExceptBetweenUidAndUie) {
   EXPECT_EQ(finish_run(held), 1);
 }
 
+TEST(TaskSlices, ARunChangesOnlyTheBitsOfANumberThatItAssigns) {
+  struct Way {
+    std::string_view variables;
+    std::string_view code;
+  };
+  const std::string helpers =
+      "VAR_GLOBAL Card AT %QW0 : INT; END_VAR FUNCTION Light VAR_IN_OUT w : INT; END_VAR w.0 := "
+      "TRUE; "
+      "END_FUNCTION ";
+  for (const auto& [variables, code] : {Way{"", "Card.0 := TRUE;"},
+                                        {"", "Card := Card OR 1;"},
+                                        {"", "%QX0.0 := TRUE;"},
+                                        {"Lamp AT %QX0.0 : BOOL;", "Lamp := TRUE;"},
+                                        {"Low AT %QB0 : USINT;", "Low := 1;"},
+                                        {"Same AT %QW0 : INT;", "Same.0 := TRUE;"},
+                                        {"", "Light(Card);"},
+                                        {"p : POINTER TO BYTE;", "p := ADR(Card); p^ := 1;"},
+                                        {"Wired AT %Q* : INT;", "Wired.0 := TRUE;"}}) {
+    const bool is_wired = variables.starts_with("Wired");
+    Machine machine(two_tasks(helpers + around_work(variables, code, ""), kSliced, "",
+                              is_wired ? "VAR_CONFIG Slow.Wired AT %QW2 : INT; END_VAR" : ""));
+    const std::string card = is_wired ? "Slow.Wired" : "Card";
+    machine.scan(2);
+    machine.set(card, "512");
+    finish_run(machine);
+    EXPECT_EQ(machine.get(card), "513") << code;
+  }
+}
+
+TEST(TaskSlices, NorDoesItTurnOnAPointOfALogixCardThatAnotherHasTurnedOff) {
+  for (const char* code : {"Card.0 := 1;", "Card.[Sum AND 0] := 1;"}) {
+    Machine machine(
+        l5x::Project{.tags = l5x::tags("i,Sum,Card:DINT"),
+                     .routines = l5x::structured(
+                         code + std::string("FOR i := 1 TO 1000 DO Sum := Sum + 1; END_FOR;"))}
+            .text(),
+        {.dialect = {.wired_tags = {{"Card", "%QD0"}}, .slices = {{"T", 1000}}}});
+    machine.set("Card", "2");
+    machine.scan(2);
+    machine.set("Card", "0");
+    finish_run(machine);
+    EXPECT_EQ(machine.get_all("Card %QD0"), "1 1") << code;
+  }
+}
+
+TEST(TaskSlices, ARunThatFitsItsSliceIsNotCutByTheStepBudget) {
+  Machine machine(
+      two_tasks(program_of("i, Sum : DINT;", "FOR i := 1 TO 1500000 DO Sum := Sum + 1; END_FOR;"),
+                "INTERVAL := T#1s"));
+  finish_run(machine);
+  EXPECT_EQ(machine.get("Slow.Sum"), "1500000");
+}
+
+TEST(TaskSlices, AHeldStretchHasTheWholeStepBudgetWhereverItBegins) {
+  const auto fault_of = [](int rounds) {
+    std::string round;
+    for (int count = 0; count < 20; ++count) round += "Sum := Sum * 3 + i;";
+    return Machine(
+               l5x::Project{.tags = l5x::tags("i,Sum:DINT"),
+                            .routines = l5x::structured(fmt::format(
+                                "UID(); FOR i := 1 TO {} DO {} END_FOR; UIE();", rounds, round))}
+                   .text(),
+               {.step_budget = 10'000, .dialect = {.slices = {{"T", 1000}}}})
+        .scan(3);
+  };
+  EXPECT_EQ(fault_of(9000), "");
+  EXPECT_THAT(fault_of(900'000), HasSubstr("between UID and UIE"));
+}
+
 std::string event_task(std::string_view settings) {
   return two_tasks("VAR_GLOBAL Go : BOOL; END_VAR " + around_work("", "", ""), settings);
 }
@@ -407,6 +476,8 @@ TEST(EventTask, AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun) {
   machine.trace("Go", "1 0 1", "Slow.Runs");
   EXPECT_TRUE(has_run_flag(machine.image(), kOverran));
   finish_run(machine);
+  EXPECT_EQ(machine.get("Slow.Runs"), "1");
+  finish_run(machine);
   EXPECT_EQ(machine.get("Slow.Runs"), "2");
 }
 
@@ -417,6 +488,68 @@ TEST(EventTask, ADeployMakesNoEdge) {
   plan_online_change(before.program(), after.program())
       .apply(before.image(), after.image(), nullptr);
   EXPECT_EQ(after.trace("Go", "1 0 1", "Slow.Runs"), "1 1 2");
+}
+
+std::string replaced(std::string text, std::string_view from, std::string_view to) {
+  for (std::size_t at = 0; (at = text.find(from, at)) != std::string::npos; at += to.size())
+    text.replace(at, from.size(), to);
+  return text;
+}
+
+std::string renamed(const std::string& source) {
+  return replaced(replaced(source, "TASK T(", "TASK U("), "WITH T ", "WITH U ");
+}
+
+TEST(EventTask, NorDoesOneThatRenamesOrAddsTheTaskOrGivesItAnotherEvent) {
+  const std::string more = "VAR_GLOBAL Other : BOOL := TRUE; END_VAR ";
+  for (const auto& [from, to] :
+       {std::pair(event_task("SINGLE := Go"), renamed(event_task("SINGLE := Go"))),
+        {event_task("INTERVAL := T#1h"), event_task("SINGLE := Go")},
+        {event_task("INTERVAL := T#1h"), event_task("SINGLE := Go AND Other")},
+        {event_task("SINGLE := NOT Other"), event_task("SINGLE := Go")}}) {
+    Machine before(more + from);
+    before.trace("Go", "1 1", "Slow.Runs");
+    before.set("Slow.Runs", "0");
+    Machine after(more + to);
+    plan_online_change(before.program(), after.program())
+        .apply(before.image(), after.image(), nullptr);
+    EXPECT_EQ(after.trace("Go", "1 0 1", "Slow.Runs"), "0 0 1") << to;
+  }
+}
+
+/// Scans once for each value of Go, while a host holds the long tasks back.
+void scan_held(Machine& machine, std::initializer_list<const char*> values) {
+  for (const char* value : values) {
+    machine.set("Go", value);
+    machine.image()[kRunFlagsAt] |= kWindDown;
+    EXPECT_EQ(machine.scan(), "");
+  }
+}
+
+TEST(EventTask, AnEventThatIsHeldBackGetsItsRunAfterTheChange) {
+  const std::string sliced = event_task("SINGLE := Go, SLICE := 1000");
+  for (const std::string& next : {sliced, renamed(sliced), event_task("SINGLE := Go")}) {
+    Machine before(sliced);
+    before.set("Go", "1");
+    finish_run(before);
+    scan_held(before, {"0", "1", "0"});
+    ASSERT_FALSE(is_mid_run(before));
+    Machine after("VAR_GLOBAL Added : LINT; END_VAR " + next);
+    plan_online_change(before.program(), after.program())
+        .apply(before.image(), after.image(), nullptr);
+    after.scan(40);
+    EXPECT_EQ(after.get("Slow.Runs"), "2");
+  }
+}
+
+TEST(EventTask, IsHeldBackOnlyUntilItsNextEvent) {
+  Machine machine(event_task("SINGLE := Go, SLICE := 1000"));
+  machine.set("Go", "1");
+  finish_run(machine);
+  scan_held(machine, {"0", "1", "0", "1"});
+  EXPECT_TRUE(is_mid_run(machine));
+  machine.scan(40);
+  EXPECT_EQ(machine.get("Slow.Runs"), "3");
 }
 
 TEST(EventTask, SettingsThatCannotWorkAreRefused) {

@@ -51,6 +51,15 @@ client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
           .overtaken = true};
 }
 
+std::string_view run_in_the_way(const SeatVisit& visit) {
+  const auto& halts = visit.seat().halts;
+  if (halts.inputs || halts.link || halts.standby) {
+    return "waits in the middle of a task's run, which must end first. End the wait, or use `vplc "
+           "stop` to let it give up that run";
+  }
+  return "did not confirm the call in time, since a task's run must end first. Repeat the call";
+}
+
 client::Reply not_saved(SeatVisit& visit) {
   const plant::Controller& controller = visit.controller();
   client::Reply reply{
@@ -81,6 +90,7 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
     case Outcome::busy:
       return failure(client::Result::busy, "has too many calls waiting");
     case Outcome::timed_out:
+      if (request.has_met_a_run) return failure(unconfirmed, run_in_the_way(visit));
       return failure(unconfirmed, "did not confirm the call in time");
     case Outcome::not_saved:
       return not_saved(visit);

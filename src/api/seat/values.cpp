@@ -9,12 +9,12 @@
 #include "base/error.hpp"
 #include "replica/calls/shown_forces.hpp"
 #include "st/links.hpp"
+#include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::api {
 namespace {
 
-using replica::RunCommand;
 using Kind = replica::Request::Kind;
 
 /// The link would overwrite that part before the program saw it.
@@ -140,6 +140,13 @@ client::Reply back_up(SeatVisit& visit) {
   reply.values = {format_backup(visit.program(), image, scan.time)};
   if (visit.seat().forces > 0)
     reply.message = "It has forces. A forced value is saved like any other";
+  if (st::has_run_flag(image, st::kMidRun)) {
+    reply.message += reply.message.empty() ? "" : ". ";
+    reply.message +=
+        "It is halted in the middle of a task's run, so the backup has only a part of what that "
+        "run "
+        "writes. To have all of it, repeat the backup while the controller runs";
+  }
   return reply;
 }
 
@@ -155,8 +162,14 @@ client::Reply restore(SeatVisit& visit) {
   if (found.values == 0 || (!found.misfits.empty() && visit.call().verb == client::Verb::restore)) {
     throw InputError(found.refusal());
   }
-  return visit.confirm_on_two_disks(
-      saying(visit.change(found.patches, RunCommand::none), found.summary()), "restore");
+  const auto request = visit.new_request(Kind::write);
+  request->between_runs = true;
+  request->bytes = found.patches;
+  // A run that an operator has stopped would go on with what it read before the restore.
+  if (!st::sliced_tasks_of(visit.program()).empty())
+    wire::append_patch(request->bytes, {st::kRunFlagsAt, st::kMidRun, Bytes{0}});
+  const client::Reply reply = visit.submit(request, [&] { return visit.perform(request); });
+  return visit.confirm_on_two_disks(saying(reply, found.summary()), "restore");
 }
 
 }  // namespace vplc::api

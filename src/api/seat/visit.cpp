@@ -98,6 +98,7 @@ client::Reply SeatVisit::fetch(Region region, Bytes& memory, SameScan* scan) {
   if (seat_.role != Role::primary) return elsewhere(controller_, seat_);
   const auto request = new_request(Kind::read);
   request->region = region;
+  request->between_runs = region.size != 0;
   request->bytes.resize(region.size);
   if (scan != nullptr) request->forces.resize(replica::kMaxForces);
   client::Reply reply = perform(request);

@@ -40,6 +40,8 @@ class SeatVisit {
     std::vector<replica::Force> forces;
     Duration time{};
   };
+  /// It is from a scan that leaves no sliced task in the middle of a run, unless the program is
+  /// halted.
   client::Reply fetch_image(Bytes& image, SameScan* scan = nullptr);
   client::Reply change(Bytes patches, replica::RunCommand command);
 

@@ -189,6 +189,22 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, Hold hol
   return any;
 }
 
+bool Clients::hold_for_runs(Image& image, const Edition& newest) {
+  bool any = false;
+  for (Entry& entry : entries()) {
+    Request& request = *entry.request;
+    if (entry.stage != Stage::waiting) continue;
+    if (request.kind == Request::Kind::read) {
+      any = any || request.between_runs;  // It gets the image as the scan leaves it.
+    } else if ((request.between_runs || can_change(request, image.ledger(), newest)) &&
+               has_run_to_end(image)) {
+      entry.stage = Stage::held;
+      any = request.has_met_a_run = true;
+    }
+  }
+  return any;
+}
+
 void Clients::refuse_values(Image& image) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     Request& request = *entry.request;
@@ -335,7 +351,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
                                                 std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  if (const ByteView patch = runs_.steer(image, has_held_change(), late_mark); !patch.empty())
+  if (const ByteView patch = runs_.steer(image, late_mark); !patch.empty())
     applied_[applied++] = patch;
   st::Presses presses(image.program());
   bool has_pressed = false;
@@ -453,8 +469,14 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     if (entry.stage != Stage::in_scan || entry.is_pressing) return std::nullopt;
     if (entry.refusal) return entry.refusal;
-    entry.stage = Stage::secure;
     Request& request = *entry.request;
+    if (request.kind == Request::Kind::read && request.between_runs && !image.ledger().halted() &&
+        has_run_to_end(image)) {
+      entry.stage = Stage::waiting;
+      request.has_met_a_run = true;
+      return std::nullopt;
+    }
+    entry.stage = Stage::secure;
     if (request.repeated) request.first_entered = image.write_dates().of(request.id);
     if (request.kind != Request::Kind::read) return std::nullopt;
     if (!fits(request, image.ledger())) return Outcome::not_primary;

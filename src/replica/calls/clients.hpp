@@ -27,6 +27,10 @@ class Clients {
   enum class Hold : std::uint8_t { no, for_half_its_time, to_its_end };
   /// Whether a change to `newest` waits. If it is held, it is kept out of the next scan.
   bool hold_changes(const Ledger& ledger, const Edition& newest, Hold hold, Instant now);
+  /// Keeps out of the next scan the changes and writes that must wait for a sliced task's run to
+  /// end. Whether any call needs the tasks to come to rest. Must follow `hold_changes`.
+  bool hold_for_runs(Image& image, const Edition& newest);
+  RunSteering& runs() { return runs_; }
   /// Turns away new writes of values, since no second disk would get them. They must not wait here,
   /// where nothing knows whether their callers still do. Must follow `hold_changes`.
   void refuse_values(Image& image);

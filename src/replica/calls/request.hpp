@@ -155,6 +155,10 @@ class Request {
   Region place;
   /// Write: it takes no other call's place, and waits for a later scan if the next is full.
   bool may_queue = false;
+  /// Read and write: it waits until no sliced task is in the middle of a run, as a `change` does.
+  bool between_runs = false;
+  /// Result: it has had to wait for that.
+  bool has_met_a_run = false;
   RunCommand command = RunCommand::none;
   /// Of a `command` that starts: the Ledger::stop_mark that its sender saw.
   std::optional<std::uint32_t> stop_mark;

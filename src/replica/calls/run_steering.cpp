@@ -1,29 +1,100 @@
 #include "replica/calls/run_steering.hpp"
 
+#include <utility>
+
 #include "st/presses.hpp"
-#include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::replica {
+namespace {
 
-ByteView RunSteering::steer(Image& image, bool awaits_rest,
-                            std::optional<std::uint32_t> late_mark) {
-  const bool is_mid_run = st::has_run_flag(image.program(), st::kMidRun);
-  if (!is_mid_run && !late_mark) return {};
-  wire::Writer writer(patches_);
-  const auto put = [&](std::uint32_t offset, std::uint8_t mask, std::uint8_t bits) {
-    const wire::Patch patch{offset, mask, {&bits, 1}};
-    writer(patch);
-  };
-  if (is_mid_run && image.ledger().fault()) {
-    // A run that went on after its fault would only meet that again.
-    put(st::kRunFlagsAt, st::kMidRun, 0);
-  } else if (is_mid_run && awaits_rest && !st::Presses::any_in(image.program())) {
-    put(st::kRunFlagsAt, st::kWindDown, st::kWindDown);
+/// Well within the time that a call or a shutdown has.
+constexpr Duration kLongestWait = std::chrono::seconds(1);
+
+template <typename Value>
+void put(Image& image, wire::Writer& patches, std::uint32_t offset, Value value,
+         std::uint8_t mask = UINT8_MAX) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof value>>(value);
+  const std::size_t start = patches.written().size();
+  const wire::Patch patch{offset, mask, bytes};
+  patches(patch);
+  wire::apply_patches(patches.written().subspan(start), image.program(),
+                      [&](Region part) { image.mark(part); });
+}
+
+/// In scans, how long the longest of the runs under way is likely to be in all.
+std::uint64_t longest_run(std::span<const st::SlicedTask> tasks, ByteView image) {
+  const auto unholdable = std::ranges::count(tasks, false, &st::SlicedTask::can_be_held);
+  std::uint64_t longest = 0;
+  for (const st::SlicedTask& task : tasks) {
+    const st::TaskRecord run = st::record_at(image, task.record);
+    if (run.slices == 0) continue;
+    // Such runs may follow or overlap each other for ever.
+    if (!task.can_be_held && (unholdable > 1 || run.is_owed != 0)) return UINT64_MAX;
+    longest = std::max<std::uint64_t>({longest, run.slices, run.slices_of_last_run});
   }
-  if (late_mark) put(*late_mark, 1, 1);
-  wire::apply_patches(writer.written(), image.program(), [&](Region part) { image.mark(part); });
-  return writer.written();
+  return longest;
+}
+
+}  // namespace
+
+bool has_run_to_end(Image& image) {
+  const Ledger& ledger = image.ledger();
+  return (!ledger.halted() || ledger.awaits_inputs()) &&
+         st::has_run_flag(image.program(), st::kMidRun);
+}
+
+void RunSteering::await_rest(const Edition& running, Duration period) {
+  if (std::exchange(edition_, running.id) != running.id) exemption_count_ = 0;
+  tasks_ = st::sliced_tasks_of(*running.program);
+  longest_wait_ = static_cast<std::uint32_t>(kLongestWait / period);
+}
+
+ByteView RunSteering::steer(Image& image, std::optional<std::uint32_t> late_mark) {
+  const bool is_mid_run = st::has_run_flag(image.program(), st::kMidRun);
+  if (!is_mid_run && !late_mark && tasks_.empty() && exemption_count_ == 0) return {};
+  const Ledger& ledger = image.ledger();
+  wire::Writer patches(patches_);
+  // A run that went on after its fault would only meet that again.
+  if (is_mid_run && ledger.fault())
+    put(image, patches, st::kRunFlagsAt, std::uint8_t{0}, st::kMidRun);
+  if (edition_ == ledger.edition) {
+    end_exemptions(image, patches);
+    // A task that is held would miss a press.
+    if (!tasks_.empty() && !ledger.halted() && !st::Presses::any_in(image.program()))
+      wind_down(image, patches);
+  } else {
+    exemption_count_ = 0;
+  }
+  tasks_ = {};
+  if (late_mark) put(image, patches, *late_mark, std::uint8_t{1}, 1);
+  return patches.written();
+}
+
+/// Tasks are held from the slowest down: a task begins no run once each run under way is no longer
+/// than its own interval or its own run. So it waits only for tasks that are as quick as itself.
+void RunSteering::wind_down(Image& image, wire::Writer& patches) {
+  const std::uint64_t longest = longest_run(tasks_, image.program());
+  for (const st::SlicedTask& task : tasks_.first(std::min(tasks_.size(), kMostSteered))) {
+    const st::TaskRecord run = st::record_at(image.program(), task.record);
+    const std::uint32_t usual = run.slices_of_last_run;
+    if (run.slices != 0) {
+      // A task that knows of no earlier run does not spread this one over its interval.
+      if (run.most_done != 0 && usual > run.slices + std::uint64_t{longest_wait_})
+        put(image, patches, task.record + offsetof(st::TaskRecord, most_done), std::int64_t{0});
+    } else if (usual > 1 && std::max<std::uint64_t>(usual, task.every) < longest) {
+      const std::uint32_t offset = task.record + offsetof(st::TaskRecord, slices_of_last_run);
+      exemptions_[exemption_count_++] = {offset, usual};
+      put(image, patches, offset, std::uint32_t{1});
+    }
+  }
+  put(image, patches, st::kRunFlagsAt, st::kWindDown, st::kWindDown);
+}
+
+void RunSteering::end_exemptions(Image& image, wire::Writer& patches) {
+  for (const auto& [offset, slices] : std::span(exemptions_).first(exemption_count_))
+    put(image, patches, offset, slices);
+  exemption_count_ = 0;
 }
 
 }  // namespace vplc::replica

@@ -1,20 +1,50 @@
+// The barrier between the runs of sliced tasks. A change of program, a backup, a restore and the
+// end of a controller's run all wait for a scan with no run under way. See journal/run-barrier.md.
 #pragma once
 
 #include "replica/state/image.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::replica {
 
-/// What a primary tells the tasks that run in slices. It speaks by a patch of the image, as a
+/// Whether a run is under way that the program will go on with by itself, now or after a wait. Only
+/// an operator's stop or a fault lets a run be given up.
+bool has_run_to_end(Image& image);
+
+/// What a primary tells the tasks that run in slices. It speaks by patches of the image, as a
 /// client's write does, so that a replay does the same.
 class RunSteering {
  public:
-  /// Has the tasks give up their runs after a fault, wind down while a call `awaits_rest`, or hurry
-  /// in a scan that has a `late_mark`. Applies the patches and returns them. They are empty in
-  /// nearly every scan, and last until the next call.
-  ByteView steer(Image& image, bool awaits_rest, std::optional<std::uint32_t> late_mark);
+  /// Makes the next scan lead the tasks of the `running` edition towards the barrier.
+  void await_rest(const Edition& running, Duration period);
+
+  /// Has the tasks give up their runs after a fault, wind down, or hurry in a scan that has a
+  /// `late_mark`. Applies the patches and returns them. They are empty in nearly every scan, and
+  /// last until the next call.
+  ByteView steer(Image& image, std::optional<std::uint32_t> late_mark);
 
  private:
-  std::array<std::uint8_t, 32> patches_{};
+  /// Any further sliced tasks are held whenever another one is.
+  static constexpr std::size_t kMostSteered = 32;
+
+  /// A record's `slices_of_last_run` that has been made 1 for a scan, so that its task is not held.
+  struct Exemption {
+    std::uint32_t offset = 0;
+    std::uint32_t slices = 0;
+  };
+
+  void wind_down(Image& image, wire::Writer& patches);
+  void end_exemptions(Image& image, wire::Writer& patches);
+
+  /// Set only from `await_rest` until `steer`.
+  std::span<const st::SlicedTask> tasks_;
+  /// The edition that `tasks_` and `exemptions_` belong to.
+  std::uint64_t edition_ = 0;
+  /// A run that needs more scans than this to end is given whole slices.
+  std::uint32_t longest_wait_ = 0;
+  std::size_t exemption_count_ = 0;
+  std::array<Exemption, kMostSteered> exemptions_{};
+  std::array<std::uint8_t, 64 * (kMostSteered + 1)> patches_{};
 };
 
 }  // namespace vplc::replica

@@ -3,7 +3,6 @@
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
 #include "replica/start/evidence.hpp"
-#include "st/task_runs.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -20,11 +19,6 @@ constexpr Duration kLongestPairing = 300ms;
 constexpr Duration kDepartureRetry = 20ms;
 /// By then a device with the default `watchdog` has tripped.
 constexpr Cycle kScansOfPressing = 5;
-
-/// A halted program would never end its run, so a change gives that up.
-bool is_mid_run(Copy& copy) {
-  return !copy.ledger().halted() && st::has_run_flag(copy.image.program(), st::kMidRun);
-}
 
 /// As after a takeover or a stall, and not after the usual wait for inputs or for other scans.
 bool is_too_late_for_slices(const Copy& copy, Instant now) {
@@ -186,7 +180,10 @@ bool Primary::should_end_run(Instant now) const {
 }
 
 bool Primary::may_end_run(Instant now) const {
-  const bool wants = should_end_run(now) && group_.size() <= 1;
+  // Half a run must not stay in retained values, unless the host can wait no longer for its end.
+  const bool wants =
+      should_end_run(now) && group_.size() <= 1 &&
+      (copy_.context.departing() || copy_.ledger().halted() || !has_run_to_end(copy_.image));
   Devices* const devices = copy_.context.devices;
   return devices != nullptr ? devices->may_end_run(wants, copy_.ledger(), now) : wants;
 }
@@ -240,7 +237,7 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
     hold = std::max(hold, needed ? Clients::Hold::to_its_end : Clients::Hold::for_half_its_time);
   }
   const Duration period = copy_.context.settings_of(newest).period;
-  if (!notifier_.is_ready_for(period) || is_mid_run(copy_)) hold = Clients::Hold::to_its_end;
+  if (!notifier_.is_ready_for(period)) hold = Clients::Hold::to_its_end;
   // A program that is halted can wait for the links itself.
   Exchange* const exchange = copy_.context.exchange;
   const Ledger& ledger = copy_.ledger();
@@ -306,11 +303,15 @@ Turn Primary::scan() {
   const std::uint32_t missed = periods_missed(copy_, began);
   const bool is_idle = !final && awaits_standby();
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
+  if ((!clients_.empty() && clients_.hold_for_runs(copy_.image, context.editions.newest())) ||
+      should_end_run(began)) [[unlikely]] {
+    clients_.runs().await_rest(edition, context.timing.period);
+  }
   if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.refuse_values(copy_.image);
   if (!clients_.empty() && context.devices == nullptr) clients_.pass_on_resets(copy_, began);
   const Roster roster = next_roster(edition.posts != 0 ? edition.couplers | joining : 0, began);
   // A change that waits for its couplers, or for a task, has its work yet to come.
-  if ((joining == 0 && !is_mid_run(copy_)) || !clients_.holds_a_change())
+  if ((joining == 0 && !has_run_to_end(copy_.image)) || !clients_.holds_a_change())
     work_bytes_ += std::exchange(change_bytes_, 0);
   if (work_bytes_ != 0) group_.warn_of_work(std::exchange(work_bytes_, 0));
   const bool was_running = !copy_.ledger().halted();
@@ -318,7 +319,7 @@ Turn Primary::scan() {
   if (usher_.is_needed() && secure_ && !final)
     members = usher_.next_members(has_unsaved_writes(), began);
   // Never twice in a row, or a lane that is always late would starve the slow tasks.
-  hurried_ = edition.has_slow_tasks && !hurried_ && is_too_late_for_slices(copy_, began);
+  hurried_ = !hurried_ && is_too_late_for_slices(copy_, began);
   unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members, hurried_},
                      began);
   if (!unsent_) return Turn::give_up;

@@ -354,8 +354,6 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
     operands.push_back(expression_as(source, type, {&parameter, instance}));
     refuse_copy_of_axes(type, source.position);
     if (parameter.storage == Storage::member) note_overwritten(type);
-    module_.keeps_addresses |=
-        parameter.storage == Storage::member && type.is_integer() && is_address(operands[0]);
   }
   if (!is_output && parameter.storage == Storage::reference) require_room(type, operands[0]);
   Expression result = make_node(is_output ? Op::output : Op::argument, type, argument.position,

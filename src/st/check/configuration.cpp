@@ -23,13 +23,13 @@ struct Schedule {
   bool is_continuous = false;
   std::optional<Expression> single;
   std::optional<Integer> slice;
-  const LongTask* long_task = nullptr;
+  LongTask* long_task = nullptr;
   /// Of an event task: whether it is due in this scan.
   const Variable* fired = nullptr;
 };
 
 /// Null for a task that is due in every scan.
-const LongTask* declare_long_task(const Schedule& schedule, Duration period, Module& module) {
+LongTask* declare_long_task(const Schedule& schedule, Duration period, Module& module) {
   using enum LongTask::Trigger;
   // A fifth to a half of the period, for most code: see journal/task-slices.md.
   const Integer usual_slice = Integer{period.count()} * 3 / 2;
@@ -59,9 +59,8 @@ Expression is_due(const Schedule& schedule) {
 }
 
 /// As the standard has it: each rising edge of SINGLE, and each interval while it is FALSE.
-Block watch_event(Schedule& schedule, Module& module) {
+Block watch_event(Schedule& schedule, Module& module, Level rules) {
   const Position position = schedule.position;
-  // An online change carries them by these names.
   const auto hidden = [&](std::string_view role) {
     std::string name = hidden_name(schedule.source->name.text, role);
     while (module.globals.find(name) != nullptr) name += '_';
@@ -78,8 +77,20 @@ Block watch_event(Schedule& schedule, Module& module) {
   Expression due = but_not(of(level), fired);
   if (schedule.has_interval)
     due = apply_binary("OR", position, std::move(due), but_not(is_due(schedule), level), nullptr);
-  return {assign(*fired, of(level)), assign(*level, schedule.single.value()),
-          assign(*fired, std::move(due))};
+  schedule.long_task->single = schedule.single;
+  schedule.long_task->level = level;
+  Block watch{assign(*fired, of(level)), assign(*level, schedule.single.value()),
+              assign(*fired, std::move(due))};
+  if (rules < Level::k0_9) return watch;
+  // An event that a deploy has held back gets the first scan that has no other.
+  const Variable* const owed = schedule.long_task->owed = hidden("Owed");
+  const auto both = [&](std::string_view operation) {
+    return apply_binary(operation, position, of(fired), of(owed), nullptr);
+  };
+  watch.push_back(assign(*fired, both("XOR")));
+  watch.push_back(assign(*owed, but_not(of(owed), fired)));
+  watch.push_back(assign(*fired, both("OR")));
+  return watch;
 }
 
 /// Each slow task, from the quickest, takes the first of the phases in which it meets the others
@@ -308,7 +319,7 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
     if (!schedule.is_used || dialect_.rules < Level::k0_8) continue;
     schedule.long_task = declare_long_task(schedule, period, module_);
     if (!schedule.single) continue;
-    for (Statement& each : watch_event(schedule, module_))
+    for (Statement& each : watch_event(schedule, module_, dialect_.rules))
       by_priority.emplace(schedule.priority, std::move(each));
   }
   for (const syntax::ProgramInstance& instance : configuration.instances) {

@@ -146,6 +146,7 @@ Constant Checker::given_value(const Type& type, const syntax::Expression& value)
   if (source.is_constant() && source.type->is_integer()) {
     const bool is_restored = given_ == OtherConstants::pass_over;
     if (type.is_subrange() && is_restored && source.type == &type.root()) return source.value;
+    if (type.is_time() && is_restored && source.type == &elementary("LINT")) return source.value;
     if (is_restored && type.negative == Negative::wraps && source.value.integer < 0 &&
         source.value.integer >= INT16_MIN)
       return {wrap(source.value.integer, type)};
@@ -160,6 +161,10 @@ Constant Checker::given_value(const Type& type, const syntax::Expression& value)
       return source.value;
   }
   Constant result = constant_of(value, type);
+  // A backup has what follows a string's closing zero too.
+  if (given_ == OtherConstants::pass_over && type.is(Kind::string) && value.form == Form::string &&
+      source.type->character_size() == type.character_size())
+    result.bytes = read_string(value.text, value.position);
   if (type.is(Kind::string) && result.bytes.size() > type.size - type.character_size())
     fail(value.position, "this is too long for {}", type.name);
   return result;

@@ -94,6 +94,10 @@ struct LongTask {
   bool shares_slice = false;
   /// A run that needs more slices than this is a fault.
   std::uint64_t most_slices = 0;
+  /// Of an event task: its SINGLE, and the hidden BOOLs of st::EventTask.
+  std::optional<Expression> single;
+  const Variable* level = nullptr;
+  const Variable* owed = nullptr;
 };
 
 struct Statement;
@@ -230,7 +234,7 @@ struct Module {
   /// See find_lasting_in_outs.
   std::set<std::string> lasting_in_outs;
   /// See find_loose_indexes.
-  std::set<std::string> loose_indexes;
+  std::map<std::string, const Type*> loose_indexes;
   /// The offsets of the variables of calls that a reference may lead to.
   std::map<const Variable*, std::uint32_t> lent;
   bool follows_pointers = false;  ///< With `^` or an index.

@@ -27,11 +27,6 @@ bool has_exit(const Block& body) {
   });
 }
 
-bool outlasts_call(const Expression& place) {
-  if (place.op == Op::member || place.op == Op::index) return outlasts_call(place.operands[0]);
-  return place.op != Op::variable || place.variable->storage != Storage::local;
-}
-
 }  // namespace
 
 Block Checker::block(const syntax::Block& source) {
@@ -116,8 +111,6 @@ void Checker::check_assignment(const syntax::Statement& source, Statement& resul
   if (target.has_call || !is_written_alike(source.operands[0], source.operands[1]))
     refuse_copy_of_axes(*target.type, position);
   note_overwritten(*target.type);
-  if (target.type->is_integer() && is_address(value) && outlasts_call(target))
-    module_.keeps_addresses = true;
   result.operands = list_of(std::move(target), std::move(value));
 }
 

@@ -14,7 +14,8 @@ struct IoSpan {
 };
 
 /// All of %I and %Q, with their copies in wired members and Logix tags. Logix's status flags count
-/// as inputs, since each task has its own. Spans may overlap.
-std::vector<IoSpan> list_io_spans(const Module& module, const ImagePlan& plan);
+/// as inputs, since each task has its own. Spans may overlap. A number has a `width` unless the
+/// program uses it as separate bits: a run then changes only those that it has assigned.
+std::vector<IoSpan> list_io_spans(const Module& module, const ImagePlan& plan, Level rules);
 
 }  // namespace vplc::st

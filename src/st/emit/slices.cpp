@@ -59,11 +59,16 @@ void Emitter::emit_long_tasks() {
     std::vector<const Pou*> programs;
     find_calls(whole.body, programs);
     std::uint64_t most_work = 0;
+    std::uint64_t most_steps = 0;
     for (const Pou* program : programs) {
       most_work += routines_.at(program).cost + routines_.at(program).work;
+      most_steps += routines_.at(program).most_steps;
       whole.calls.try_emplace(program->name, program, task.position);
     }
-    if (most_work <= task.slice) continue;
+    // The step budget would end a run that cannot pause, though its slice has room for it.
+    const bool is_over_budget =
+        options_.dialect.rules >= Level::k0_9 && most_steps > options_.step_budget;
+    if (most_work <= task.slice && !is_over_budget) continue;
     slicing_ = true;
     emit_pausing(whole);
     slicing_ = false;
@@ -190,7 +195,7 @@ void Emitter::take_turn(const Statement& program) {
   const LongTask& task = *program.task;
   Sliced& sliced = sliced_.at(&task);
   if (std::exchange(sliced.has_turn, true)) return;  // Its first program stands for them all.
-  const std::vector<IoSpan> spans = list_io_spans(module_, plan_);
+  const std::vector<IoSpan> spans = list_io_spans(module_, plan_, options_.dialect.rules);
   std::string listed;
   std::uint32_t io_bytes = 0;
   for (const auto& [region, bits, is_output, width] : spans) {
@@ -205,6 +210,9 @@ void Emitter::take_turn(const Statement& program) {
   // The last eighth of its interval is for a run that needs more than any before it.
   const std::uint64_t spread =
       is_periodic ? std::min<std::uint64_t>(task.every - (task.every + 7) / 8, UINT32_MAX) : 0;
+  // The runtime holds no task that it knows to run by an event.
+  const bool holds_events = task.owed != nullptr;
+  const LongTask::Trigger trigger = holds_events ? LongTask::Trigger::interval : task.trigger;
   records_.emplace_back(&task, task_bytes_);
   frame_top_ = std::max(frame_top_, routine.frame_end);
   callees_.insert(routine.function);
@@ -214,13 +222,17 @@ void Emitter::take_turn(const Statement& program) {
        task_bytes_, own, own + io_bytes);
   line("IMAGE_BYTES + {}, {}, {}, {}, spans, {}, {}, {:d}, {}, {}, {}, code{}}};",
        own + 2 * io_bytes, frame_bytes, reserve(io_bytes, 1), spans.size(),
-       static_cast<int>(task.trigger), task.slice, task.shares_slice, spread, task.most_slices,
+       static_cast<int>(trigger), task.slice, task.shares_slice, spread, task.most_slices,
        site(task.position,
             fmt::format("a run of task {} has not ended after {} periods; look for an endless "
-                        "loop, or give the task a larger SLICE",
-                        task.name, task.most_slices)),
+                        "loop, or give the task a larger SLICE{}",
+                        task.name, task.most_slices,
+                        module_.globals.find(kLogixHolds) != nullptr
+                            ? ". Or a stretch between UID and UIE is over the step budget"
+                            : "")),
        routine.function);
-  line("TRY(take_turn(c, m, k, &plan, {}));", value(program.branches[0].condition.value()));
+  line("TRY({}(c, m, k, &plan, {}));", holds_events ? "take_event" : "take_turn",
+       value(program.branches[0].condition.value()));
   task_bytes_ = align_up(own + 2 * io_bytes + frame_bytes, kLineBytes);
   if (task_bytes_ > kMaxImageBytes)
     fail(task.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
@@ -233,9 +245,9 @@ std::string Emitter::slices_header() const {
   };
   return fmt::format(
       "#define SLICES_MARK {:d}\n#define STACK_COUNT {}\n#define HOLDS_AT {}\n#define "
-      "PRESCANNED_AT {}\n{}",
+      "PRESCANNED_AT {}\n{}{}",
       options_.mark_writes, kStackCountAt, offset_of(kLogixHolds), offset_of(kPrescanned),
-      embedded::slices_h);
+      embedded::slices_h, options_.dialect.rules >= Level::k0_9 ? embedded::held_runs_h : "");
 }
 
 /// Most code of a long task is needed only in the form that can pause.

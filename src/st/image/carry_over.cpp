@@ -10,6 +10,7 @@
 #include "st/image/located_moves.hpp"
 #include "st/image/reference_targets.hpp"
 #include "st/image/removed_steps.hpp"
+#include "st/image/renumbering.hpp"
 #include "st/image/scan_count.hpp"
 #include "st/image/taken_names.hpp"
 #include "st/types/value.hpp"
@@ -64,19 +65,19 @@ class Carrier {
 
   /// Call last. A reference follows its variable, if that fits it before and after.
   void move_references() {
-    const bool keeps_addresses = old_layout_.contains("/declared/keeps_addresses"_json_pointer);
-    if (references_.empty() && !keeps_addresses) return;
-    const std::vector<Move> kept = targets_in(new_layout_, new_bytes_);
-    const std::vector<Move> there = targets_in(old_layout_, old_bytes_);
-    const std::size_t scratch = old_layout_.value("/declared/scratch"_json_pointer, old_bytes_);
-    const auto moves = [&](const Move& each) {
-      return each.from.offset != each.to.offset && each.from.offset < scratch;
-    };
-    if (keeps_addresses && carry_ == Carry::everything && std::ranges::any_of(kept, moves)) {
+    const auto retains = "/declared/retains_addresses"_json_pointer;
+    const bool carries_addresses = old_layout_.contains("/declared/keeps_addresses"_json_pointer) &&
+                                   (carry_ == Carry::everything || old_layout_.contains(retains) ||
+                                    new_layout_.contains(retains));
+    if (carries_addresses && !same_layout_) {
       plan.warn(
           "variables move, so an address that the program keeps in an integer would lead to "
           "another one: keep it in a POINTER TO, or take it anew in each scan");
     }
+    if (references_.empty()) return;
+    const std::vector<Move> kept = targets_in(new_layout_, new_bytes_);
+    const std::vector<Move> there = targets_in(old_layout_, old_bytes_);
+    const std::size_t scratch = old_layout_.value("/declared/scratch"_json_pointer, old_bytes_);
     const bool has_views = old_layout_.contains("/declared/has_views"_json_pointer);
     std::set<std::string> at_risk;
     const Type& stored = any_pointer_type();
@@ -133,7 +134,13 @@ class Carrier {
     const json& to = new_layout_.at("variables");
     std::vector<Naming> before = namings_of(old_layout_, "variables");
     const std::vector<Naming> after = namings_of(new_layout_, "variables");
-    follow_renamed_blocks(old_layout_, before, new_layout_, after);
+    for (const std::string& unit : follow_renamed_units(old_layout_, before, new_layout_, after)) {
+      if (carry_ != Carry::everything) break;
+      plan.warn(fmt::format(
+          "the static and located variables of {} start afresh, since several units may have "
+          "taken its place: rename one unit at a time",
+          unit));
+    }
     const Successors successors = find_successors(before, after);
     for (std::size_t at = 0; at < before.size(); ++at) {
       const std::optional<std::size_t> next = successors[at];
@@ -142,6 +149,13 @@ class Carrier {
     if (carry_ == Carry::everything)
       warn_of_taken_names(old_layout_, new_layout_, successors, plan);
     if (leaves_doubt(before, after, successors)) note_doubt("a PROGRAM");
+    for (const std::string& type : renumbered_indexes(old_layout_, new_layout_)) {
+      if (!carries_by_number_) break;
+      plan.warn(
+          fmt::format("arrays keep their elements by number, but the values of {} that choose them "
+                      "get other numbers: add new values at the end",
+                      type));
+    }
     plan.set_rank(UINT32_MAX);
     located_.check_meetings(plan, carry_);
     located_.check_new_types(plan, carry_);
@@ -295,25 +309,27 @@ class Carrier {
   /// A warm restart carries what both programs retain.
   void member(const json& from, const Item& old_whole, const json* to, const Item& new_whole,
               const std::string& owner) {
-    if (from.at("constant")) return;
+    // A constant gets no value, but a reference follows it.
+    if (from.at("constant") && !moves_) return;
     const auto name = owner + from.at("name").get<std::string>();
-    // The new layout counts too, since release 0.3.0 stored no such mark.
-    const bool excepted =
-        from.contains("non_retain") ||
-        (to != nullptr && to->contains("non_retain") && !old_layout_.contains("declared"));
-    const auto item = [&](const json& types, const json& entry, const Item& whole) {
+    const auto item = [&](const json& types, const json& entry, const Item& whole, bool excepted) {
       return Item{types.at(entry.at("type").get<std::size_t>()),
                   whole.offset + entry.at("offset").get<std::size_t>(),
                   (whole.retained && !excepted) || entry.at("retained").get<bool>()};
     };
-    const Item source = item(old_types_, from, old_whole);
+    const bool is_excepted = to != nullptr && to->contains("non_retain");
+    // Release 0.3.0 stored no such mark, and what the library stops retaining is no user's loss.
+    const bool was_excepted =
+        from.contains("non_retain") || (is_excepted && (!old_layout_.contains("declared") ||
+                                                        new_whole.type.value("standard", false)));
+    const Item source = item(old_types_, from, old_whole, was_excepted);
     if (to == nullptr && is_action(source.type)) drop_action(from, old_whole, source.retained);
-    if (to == nullptr || to->at("constant")) {
+    if (to == nullptr || (to->at("constant") && !moves_)) {
       drop_actions_in(source);
       return note(source.retained || holds_retained(source.type),
                   "{} was dropped: it is no longer a variable", name);
     }
-    const Item target = item(new_types_, *to, new_whole);
+    const Item target = item(new_types_, *to, new_whole, is_excepted);
     if (source.retained && target.retained && to->contains("numbered") && lacks_notes())
       warn_of_numbers("edges and feedback wires of diagrams");
     if (!from.contains("bit") && !to->contains("bit")) {
@@ -460,7 +476,7 @@ class Carrier {
     } else if (both("members") && are_unrelated(from.type, old_layout_, to.type, new_layout_)) {
       note_changed(from, to, name);
       // The program's own block may be a new version of the old one, whose state would be missed.
-      if (!from.type.value("standard", true)) plan.warn(type_change(from, to, name));
+      if (is_own_block(from.type, old_layout_)) plan.warn(type_change(from, to, name));
     } else if (both("members")) {
       note_instance(from, to);
       if (is_step(from.type) && is_step(to.type)) kept_steps.emplace(from.offset, write(to));
@@ -539,10 +555,8 @@ class Carrier {
       }
       if (!index || next == each.value()) index = next;
     }
-    for (const auto& [index, next] : moved) {
-      if (next) taken.insert(*next);
-    }
-    // A value that is only renamed leaves its element where it is.
+    for (const auto& each : after.items()) taken.insert(each.value().get<std::int64_t>());
+    // A rename cannot be told from a replacement, so an element stays only where no name is left.
     std::erase_if(moved, [&](const auto& each) {
       return each.first < from.at("range").at(0) || each.first > from["range"].at(1) ||
              (each.second ? each.first == *each.second : !taken.contains(each.first));
@@ -587,13 +601,15 @@ class Carrier {
           element(index, *next);
         } else {
           drop(index);
-          note(is_stored,
+          note(is_stored || (moved.contains(index) && !moved.at(index)),
                "{}[{}] was dropped: the array no longer has that value of its enumeration", name,
                index);
         }
       }
       return;
     }
+    carries_by_number_ =
+        carries_by_number_ || (moved.empty() && !to.type.value("named_bounds", false));
     if (!moved.empty()) {
       plan.warn(
           fmt::format("{} keeps its elements by number, but the values of {} that choose them get "
@@ -655,12 +671,33 @@ class Carrier {
       plan.copy(read(from), write(to).offset);
     } else if (from.type.contains("values")) {
       enumerator(from, to, name);
+    } else if (source->is(Kind::string)) {
+      text(from, to, name);
     } else if (to.type.contains("counter_wraps") && source == &elementary("INT")) {
       to_counter_word(from, to, name);
     } else {
       resize(from, to, name);
     }
     return true;
+  }
+
+  /// What follows the closing zero is a value too, since an index or a pointer can read it.
+  void text(const Item& from, const Item& to, const std::string& name) {
+    const std::size_t width = storage_of(to).character_size();
+    const auto fit = [width](ByteView before, ByteSpan after) {
+      const std::size_t kept = std::min(before.size(), after.size()) - width;
+      std::ranges::fill(after.subspan(kept), 0);
+      copy_bytes(before.first(kept), after.data());
+      for (std::size_t at = 0; at <= kept; at += width) {
+        if ((before[at] | before[at + width - 1]) == 0) return true;
+      }
+      return before.size() <= after.size();
+    };
+    const auto type = to.type.at("name").get<std::string>();
+    plan.convert(read(from), write(to), fit,
+                 from.retained ? fmt::format("{} was narrowed to fit {}", name, type) : "");
+    if (from.retained && write(to).size < read(from).size)
+      plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
   }
 
   /// A preset gets back the WORD that it was given.
@@ -710,7 +747,7 @@ class Carrier {
       }
       store(*target, after, new_value);
       after = load(*target, new_value);
-      return number(after) == number(before) && after.bytes == before.bytes;
+      return number(after) == number(before);
     };
     const auto type = to.type.at("name").get<std::string>();
     plan.convert(read(from), write(to), fit,
@@ -745,14 +782,6 @@ class Carrier {
             fmt::format("{} is dropped if it is {}, which {} lacks", name, entry.key(), type));
       }
     }
-    const auto moves = [](const auto& each) { return each.second && each.second != each.first; };
-    if (std::ranges::any_of(numbers, moves) &&
-        new_layout_.value("/declared/loose_indexes"_json_pointer, std::set<std::string>())
-            .contains(type))
-      plan.warn(
-          fmt::format("arrays keep their elements by number, but the values of {} that choose them "
-                      "get other numbers: add new values at the end",
-                      type));
     if (from.retained && (target->low > source->low || target->high < source->high))
       plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
     const auto rename = [=](ByteView before, ByteSpan after) {
@@ -780,6 +809,8 @@ class Carrier {
   /// renewed variable keeps its initial one.
   bool is_passed_over_ = false;
   std::uint32_t width_ = 0;
+  /// Some array keeps its elements by their numbers.
+  bool carries_by_number_ = false;
   LocatedMoves located_;
   std::set<std::string> lasting_in_outs_;
   OutsideWrites old_writes_;

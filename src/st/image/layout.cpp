@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "st/check/module.hpp"
+#include "st/image/kept_addresses.hpp"
+#include "st/image/kinship.hpp"
 #include "st/image/namesakes.hpp"
 
 namespace vplc::st {
@@ -35,6 +37,9 @@ json notes_on(const Type& type) {
     notes["target_shape"] = shape_of(*type.element);
   if (type.is_solid) notes["solid"] = true;
   if (type.is(Kind::block)) notes["standard"] = type.pou->standard;
+  if (const std::string base = type.is(Kind::block) ? lineage_of(type).standard_base : "";
+      !base.empty())
+    notes["standard_base"] = base;
   if (type.indexed_by != nullptr) {
     notes["indexes"] = values_of(*type.indexed_by);
     notes["indexed_by"] = type.indexed_by->name;
@@ -186,7 +191,8 @@ json place_of(const Tag& tag) {
 
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
                        const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
-                       const OutsideWrites& writes, std::uint32_t scratch, Duration period) {
+                       const OutsideWrites& writes, std::uint32_t scratch,
+                       const CompileOptions& options) {
   // Only where it matters, since the layout is part of a program's id.
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
@@ -205,28 +211,37 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   if (!of_blocks.empty()) identifying += declared.dump();
   declared["notes"] = writer.notes;
   declared["scratch"] = scratch;
-  if (module.keeps_addresses) declared["keeps_addresses"] = true;
+  if (module.keeps_addresses) {
+    declared["keeps_addresses"] = true;
+    const auto retains = [](const Tag& tag) {
+      return retains_address(*tag.declaration, tag.retained);
+    };
+    if (std::ranges::any_of(tags, retains) || std::ranges::any_of(of_blocks, retains))
+      declared["retains_addresses"] = true;
+  }
   if (module.has_views && module.has_references) declared["has_views"] = true;
   if (json temporaries = describe_temporaries(module); !temporaries.is_null())
     declared["temporaries"] = std::move(temporaries);
-  if (!module.loose_indexes.empty()) declared["loose_indexes"] = module.loose_indexes;
+  for (const auto& [name, type] : module.loose_indexes) {
+    declared["loose_indexes"].push_back(name);
+    declared["loose_values"][name] = values_of(*type);
+  }
   if (!module.lasting_in_outs.empty()) declared["lasting_in_outs"] = module.lasting_in_outs;
   if (!module.rhythms.empty()) {
     declared["rhythms"] = module.rhythms;
-    declared["period_ns"] = period.count();
+    declared["period_ns"] = options.period.count();
   }
   if (!module.action_variables.empty()) declared["action_variables"] = module.action_variables;
   if (!module.action_steps.empty()) declared["action_steps"] = module.action_steps;
-  declared["paths"] = declared["wires"] = declared["blocks"] = json::array();
-  for (const Pou& pou : module.pous) {
-    if (pou.kind == PouKind::block && !pou.standard) declared["blocks"].push_back(upper(pou.name));
-  }
+  declared["paths"] = declared["wires"] = json::array();
+  declared["blocks"] = list_blocks(module);
+  for (const Variable& instance : module.instances)
+    declared["units"][instance.name] = instance.type->name;
   for (const Tag& tag : tags) {
     const Naming naming = naming_of(tag);
     declared["paths"].push_back(naming.path);
     if (!naming.keys.empty()) declared["keys"][naming.name] = naming.keys;
     if (tag.instance == nullptr) continue;
-    declared["units"][tag.instance->name] = naming.unit;
     if (tag.declaration->is_never_stored) declared["never_stored"].push_back(tag.name);
   }
   declared["places"] = json::array();
@@ -250,7 +265,9 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
     declared["wires"].push_back(std::move(wire));
   }
   // A list is named after its file, and that name need not be UTF-8.
-  return {layout.dump(-1, ' ', false, json::error_handler_t::replace), identifying};
+  std::string whole = layout.dump(-1, ' ', false, json::error_handler_t::replace);
+  if (options.dialect.rules >= Level::k0_9) identifying = whole;
+  return {std::move(whole), std::move(identifying)};
 }
 
 }  // namespace vplc::st

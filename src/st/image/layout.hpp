@@ -12,8 +12,8 @@ inline constexpr int kLayoutVersion = 1;
 struct Layout {
   /// The text behind `Program::layout`, which `carry_over` reads.
   std::string whole;
-  /// What a program's id covers: every variable's name, type, place and retention. The rest, under
-  /// the key "declared", only helps to compare two programs.
+  /// What a program's id covers. That is all of it, since a state is saved under the layout of the
+  /// first program that had its id. Before the rules of 0.9 it lacks most of the key "declared".
   std::string identifying;
 };
 
@@ -21,6 +21,7 @@ struct Layout {
 /// on.
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
                        const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
-                       const OutsideWrites& writes, std::uint32_t scratch, Duration period);
+                       const OutsideWrites& writes, std::uint32_t scratch,
+                       const CompileOptions& options);
 
 }  // namespace vplc::st

@@ -1,5 +1,7 @@
 #include "st/image/namesakes.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -95,6 +97,14 @@ std::string full_name(const Naming& variable) {
   return name;
 }
 
+std::string path_if_located(const Naming& variable) {
+  return variable.path.starts_with(':') && !variable.address.empty() ? variable.path : "";
+}
+
+std::string path_and_address(const Naming& variable) {
+  return path_if_located(variable).empty() ? "" : variable.path + ' ' + variable.address;
+}
+
 std::string own_word(const Naming& variable) {
   return variable.path.starts_with(':') ? "" : last_word(variable.name);
 }
@@ -148,6 +158,13 @@ bool is_hidden(const std::string& name) {
 }
 
 Naming naming_of(const Tag& tag) {
+  if (tag.of_block) {
+    const Location& location = tag.located->location;
+    return {.name = tag.name,
+            .path = tag.path,
+            .address = fmt::format("{} {}", static_cast<int>(location.area),
+                                   8 * location.offset + location.bit.value_or(0))};
+  }
   if (tag.instance == nullptr) return {tag.name, tag.path};
   return {tag.name, tag.path, tag.instance->type->name, tag.declaration->keys};
 }
@@ -190,6 +207,8 @@ Successors find_successors(std::vector<Naming> before, const std::vector<Naming>
   }
   matcher.join_by_keys();
   matcher.join(&Naming::path, &Naming::path);
+  matcher.join(path_and_address, path_and_address, Several::always);
+  matcher.join(path_if_located, path_if_located, Several::if_as_many);
   // A global may have moved to another list, and the only PROGRAM may have another name.
   matcher.join(word_of_global, word_of_global);
   matcher.join(&Naming::name, &Naming::name);

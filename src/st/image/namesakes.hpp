@@ -17,6 +17,8 @@ struct Naming {
   std::string unit;
   /// As in syntax::Declaration.
   std::vector<std::string> keys;
+  /// Of a located variable, its area and first bit. That tells apart those that have one path.
+  std::string address;
 };
 
 Naming naming_of(const Tag& tag);

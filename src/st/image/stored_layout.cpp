@@ -1,5 +1,7 @@
 #include "st/image/stored_layout.hpp"
 
+#include <xxhash.h>
+
 #include <set>
 
 #include "st/syntax/source.hpp"
@@ -66,6 +68,12 @@ bool are_alike(json from, json to) {
   return from == to;
 }
 
+std::uint64_t digest_of_places(const std::string& layout) {
+  const json all = json::parse(layout);
+  const std::string text = all.at("variables").dump() + all.at("types").dump();
+  return XXH3_64bits(text.data(), text.size());
+}
+
 std::string with_link_notes(const std::string& layout, std::span<const Piece> unlinked) {
   json notes = json::array();
   for (const Piece& piece : unlinked)
@@ -114,6 +122,8 @@ std::vector<Naming> namings_of(const json& owner, const char* list) {
     Naming& naming = namings.emplace_back(
         Naming{each.at("name"), each.value("path", ""), each.value("unit", "")});
     if (keys != owner.end()) naming.keys = keys->value(naming.name, naming.keys);
+    const json place = each.value("place", json());
+    if (!place.is_null()) naming.address = place.at("area").dump() + place.at("first").dump();
   }
   return namings;
 }

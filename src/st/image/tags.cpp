@@ -245,7 +245,7 @@ void require_uncut(const Tag& tag, const syntax::Expression& value) {
   for (const syntax::Expression& operand : value.operands) require_uncut(tag, operand);
 }
 
-/// A stored description may have an initial value that a NUL cuts, as a program's text may.
+/// A backup or a stored description may have a value that a NUL cuts, as a program's text may.
 enum class CutText : std::uint8_t { take, refuse };
 
 /// Writes the value over each of `targets`. What it leaves out stays.
@@ -359,7 +359,8 @@ Parts parse_parts(const Tag& tag, std::string_view text, OtherConstants constant
   Bytes other(size);
   fill_values(*tag.type, other);
   const Bytes used = other;
-  write_text(tag, text, {parts.bytes, other}, constants, CutText::refuse);
+  write_text(tag, text, {parts.bytes, other}, constants,
+             constants == OtherConstants::pass_over ? CutText::take : CutText::refuse);
   // Gaps between given members count as given, so that a whole value stays in one piece. But at an
   // address, a gap may be another variable.
   const bool owns_gaps =

@@ -51,6 +51,7 @@ Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
   tag.type_name = variable.type->name;
   tag.region = {variable.offset + (is_located ? 0 : owner.region.offset), variable.type->size};
   tag.bit = variable.location.bit;
+  tag.declaration = &variable;
   if (is_located) tag.located = &variable;
   tag.retained = (owner.retained && !variable.non_retain) || variable.retained;
   tag.has_address = is_located || owner.has_address;
@@ -72,7 +73,6 @@ std::vector<Tag> list_tags(const Module& module) {
       const std::string path = instance.name + "." + variable.name;
       const bool qualified = several || module.globals.find(variable.name) != nullptr;
       Tag tag = declared_at(path, make_tag(variable, owner, qualified ? path : variable.name));
-      tag.declaration = &variable;
       tag.instance = &instance;
       tag.is_result =
           instance.type->pou->kind == PouKind::block && variable.section == Section::output;
@@ -119,7 +119,19 @@ std::vector<Tag> list_located_in_blocks(const Module& module) {
 
 void separate_names(std::vector<Tag>& tags) {
   std::set<std::string> names;
-  for (const Tag& tag : tags) names.insert(upper(tag.name));
+  // A method and its override, or a GET and its SET, may each declare a located variable of one
+  // name.
+  std::map<std::string, std::vector<std::uint64_t>> places;
+  for (Tag& tag : tags) {
+    if (tag.of_block) {
+      std::vector<std::uint64_t>& taken = places[upper(tag.name)];
+      const std::uint64_t place = 8ULL * tag.region.offset + tag.bit.value_or(0);
+      const auto number = std::ranges::find(taken, place) - taken.begin();
+      if (number == std::ssize(taken)) taken.push_back(place);
+      if (number > 0) tag.name += fmt::format("_{}", number + 1);
+    }
+    names.insert(upper(tag.name));
+  }
   for (Tag& tag : tags) {
     const auto is_taken = [&](const Variable& field) {
       return field.storage == Storage::member && names.contains(upper(tag.name + '.' + field.name));

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <cmath>
 
-#include "st/types/value.hpp"
+#include "st/types/saved_value.hpp"
 
 namespace vplc::st {
 namespace {
@@ -56,17 +56,17 @@ std::string format_text(const Type& type, std::string_view bytes) {
   return text + quote;
 }
 
-std::string format_parts(const Type& type, ByteView bytes) {
+std::string format_parts(const Type& type, ByteView bytes, decltype(format_value) format) {
   std::vector<std::string> parts;
   if (type.is(Kind::array)) {
     for (std::uint32_t at = 0; at < type.size; at += type.element->size) {
-      parts.push_back(format_value(*type.element, bytes.subspan(at)));
+      parts.push_back(format(*type.element, bytes.subspan(at)));
     }
     return fmt::format("[{}]", fmt::join(parts, ", "));
   }
   for (const Variable& field : *type.fields) {
     if (field.storage != Storage::member) continue;
-    parts.push_back(field.name + " := " + format_value(*field.type, member_bytes(field, bytes)));
+    parts.push_back(field.name + " := " + format(*field.type, member_bytes(field, bytes)));
   }
   return fmt::format("({})", fmt::join(parts, ", "));
 }
@@ -107,7 +107,8 @@ std::size_t write_time(std::int64_t nanoseconds, Kind kind, bool long_form, Scal
 }
 
 std::string format_value(const Type& type, ByteView bytes) {
-  if (type.is(Kind::array) || type.fields != nullptr) return format_parts(type, bytes);
+  if (type.is(Kind::array) || type.fields != nullptr)
+    return format_parts(type, bytes, format_value);
   if (type.is(Kind::character)) {
     return format_text(type, std::string(bytes.begin(), bytes.begin() + type.size));
   }
@@ -125,6 +126,22 @@ std::string format_value(const Type& type, ByteView bytes) {
   // With its type in front it is taken back, while a plain number that has no name is a mistake.
   if (type.is(Kind::enumeration)) return fmt::format("{}#{}", type.element->name, value.integer);
   return fmt::to_string(value.integer);
+}
+
+std::string format_saved(const Type& type, ByteView bytes) {
+  if (type.is(Kind::array) || type.fields != nullptr)
+    return format_parts(type, bytes, format_saved);
+  if (type.is(Kind::string)) {
+    const std::uint32_t width = type.character_size();
+    std::size_t size = type.size - width;
+    while (size > 0 && (bytes[size - width] | bytes[size - 1]) == 0) size -= width;
+    return format_text(
+        type, std::string(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(size)));
+  }
+  const Integer time = type.is_time() ? load(type, bytes).integer : 0;
+  const bool has_no_literal = (type.is(Kind::time_of_day) && (time < 0 || time >= kDay)) ||
+                              (type.is(Kind::date) && time % kDay != 0);
+  return has_no_literal ? fmt::format("LINT#{}", time) : format_value(type, bytes);
 }
 
 }  // namespace vplc::st

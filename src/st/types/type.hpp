@@ -79,6 +79,10 @@ struct Variable {
   mutable std::uint32_t writes = 0;
   /// A BOOL whose byte the emitted code takes to be 0 or 1.
   mutable bool is_strict = false;
+  /// Code may store an address in it, as an integer: see image/kept_addresses.hpp.
+  mutable bool holds_address = false;
+  /// An enumeration indexes this array, or code uses it whole: see image/loose_indexes.hpp.
+  mutable bool may_go_by_names = false;
 };
 
 /// Variables in order of declaration, found by name in any letter case. They never move.

@@ -1,0 +1,37 @@
+# One barrier between the runs of sliced tasks
+
+**The problem.** Only a deploy knew that a run can be half done. A shutdown left half a run in retained values, and a restore gave a chart two active steps. The deploy's wait held every long task back with one flag, so a 100 ms task missed about 200 turns behind a run of 16 s.
+
+## The barrier
+
+A change, a restore, a backup and the end of a run all wait for a scan with no run under way. Only an operator's stop or a fault lets a run be given up.
+
+| How to reach it | Why, or why not |
+|---|---|
+| Hold all tasks, as before | A quick task waits for the slowest. Backups would have made that happen daily |
+| Hold all tasks, but only when every run is near its end | With three busy tasks, two must be near their ends at once, which may never happen |
+| Decide it in the program | It is the simplest, but needs a deploy. That deploy would itself freeze the line |
+| **The host holds each task once no run under way is longer than its own interval or run** | It comes with the roll. The task with the longest runs is always held, so the wait ends. Each waits only for runs that are no longer than its own pace |
+
+A program of the rules of 0.8 has only the one flag, and holds each task whose last run had several slices. So the host exempts a task by making that count 1 for a scan, and puts it back in the next. The same serves the rules of 0.9, so there is one mechanism. All of it is patches, which a replay repeats.
+
+In the simulator, beside runs of 3, 13 and 250 slices, the task with an interval of 5 scans begins again within 12, and the continuous one within 45.
+
+A run that is spread over more than a second gets whole slices, since a call waits for only 10 s and a shutdown for 3 s. Shorter runs keep their size, so a backup does not lengthen the scans of most programs.
+
+**Event tasks** could not be held, since a change would have dropped the event. Under the rules of 0.9 a hidden BOOL carries it. A second event ends the hold, so that none is merged with the first.
+
+## Outputs
+
+A run's outputs are merged by comparison. A number was held whole, so that two writers cannot make a value that neither wrote. But a Logix output card is a number too.
+
+| Option | Why, or why not |
+|---|---|
+| Note each assignment as it happens | Exact, but small functions and library blocks are shared with the quick tasks, whose scans would pay for it |
+| Merge all by the bit | Two writers of a speed could make a third speed |
+| **By the bit if the program may assign a part of the number** | No cost in a scan. It errs towards bits, which needs two writers of one number to do harm |
+
+## What it costs
+
+A backup, a restore or a shutdown takes up to one run longer. A task may begin late by the runs of tasks that are as quick as itself. A scan in which nothing waits has one more test of the host's presence.
+A shutdown still cuts a run that needs over 3 s of whole slices.
