@@ -27,6 +27,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A Logix fault routine runs where the real statements would fault, and its writes stay | [Logix faults](logix-faults.md) |
 | Disks | Every log is doubted, and a start needs proof of the last run | [The disk](disk.md), [doubted disks](doubted-disks.md), [runs](runs.md), [a missing server](one-missing-server.md) |
 | Deploys | Revisions are signed, and a deploy succeeds only with proof | [Rollout](rollout.md), [proof of a deploy](proof-of-a-deploy.md) |
+| | A plant has one line of revisions, which a recovery goes on with | [One line](one-line-of-revisions.md) |
 | | Seats are taken away only through a running controller | [Seats](seats-change-live.md) |
 | | A primary changes its members, one at a time | [Members](members.md) |
 | | Holds, shutdowns and starts count only members, and files say whose they are | [Only members count](only-members-count.md) |

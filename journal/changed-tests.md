@@ -842,3 +842,5 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | Three tests of `backup_test.cpp` expect the comments that state types | A backup has those now. They still compare the whole text |
 | `AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun` waits for each of its two runs | An owed event no longer counts as a run under way, since a deploy carries it |
 | `LeaveTheIdOfAProgramThatHasNone` and `PlanNamesAMeaningThatChangesThoughNoFileDoes` expect an equal id under the rules of 0.7 and 0.8, and not under the newest | Under the rules of 0.9 the id covers the whole layout |
+| Tests that need a second line of revisions, in `test_behind`, `test_lost_lines`, `test_late_etcd` and `test_stopped_seats`, hide the hosts' copies and the cache from the deploy | As strict. A deploy that finds a copy now goes on with its line, so only the set-up differs |
+| `test_an_old_data_folder_catches_up_after_lost_revisions` is no longer an expected failure | It waits until the host has left its line. Its deploy finds no copy, so the other hosts start with `--accept-loss` |

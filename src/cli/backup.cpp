@@ -114,23 +114,19 @@ std::size_t for_each_controller(const Session& session, const std::vector<std::u
 /// Throws unless the draft then has what the hosts run.
 deploy::PlantCopy copy_running_plant(const fs::path& draft) {
   const plant::Plant own = deploy::read_own(plant_file, plant::seated_on({})).plant;
-  std::uint64_t known = 0;
+  deploy::Revision known;
   try {
-    known = deploy::archive_of(own)->newest();
+    const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(own);
+    known = archive->get(archive->newest(), deploy::Share{});
   } catch (const deploy::ArchiveDown&) {
     // An operator's machine has no key for etcd.
   }
-  if (const std::string stored = stored_revision_of_hosts(own, known); !stored.empty())
-    return deploy::copy_plant(plant_file, draft, stored);
-  deploy::PlantCopy copy = deploy::copy_plant(plant_file, draft);
-  const client::PlantStatus status = client::Client(copy.plant, plant::Access::read_only).status();
-  const std::uint64_t newest = deploy::archive_of(own)->newest();
-  for (const std::optional<client::HostReport>& report : status.hosts) {
-    if (!report || report->revision <= newest) continue;
-    throw std::runtime_error(fmt::format(
-        "the hosts run revision {}, which is not among the revisions here", report->revision));
+  const std::optional<std::string> stored = stored_revision_of_hosts(own, known);
+  if (stored && stored->empty()) {
+    throw std::runtime_error(
+        "the hosts run a revision which is not among the revisions here, and do not give it");
   }
-  return copy;
+  return deploy::copy_plant(plant_file, draft, stored.value_or(""));
 }
 
 /// The values come last, since a folder without them is not taken for a backup.

@@ -92,8 +92,9 @@ int run() {
   const std::string description = local.file.filename();
   std::vector<Row> rows{{"REVISION", "TIME", "USER", "WHAT"}};
   std::string lines;
-  Revision before = archive->get(first > oldest ? first - 1 : 0);
+  Revision before = archive->get(archive->has(first - 1) ? first - 1 : 0);
   for (std::uint64_t number = first; number <= newest; ++number) {
+    if (shown.empty() && !archive->has(number)) continue;
     Revision revision = archive->get(number);
     rows.push_back({std::to_string(number), revision.time, revision.user,
                     summary_of(before, revision, description)});

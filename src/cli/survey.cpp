@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "deploy/revision/base64.hpp"
+#include "deploy/agent/foremost.hpp"
+#include "deploy/revision/ancestry.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -21,34 +22,26 @@ Survey look(plant::Plant plant, plant::Access access, const Timeout& timeout) {
 
 /// One value of the first answer to `call`, from a few of the hosts that run that revision.
 std::optional<std::string> ask_any(const client::PlantStatus& status, std::uint64_t revision,
-                                   const std::function<client::Reply(std::uint32_t)>& call,
-                                   std::size_t index = 0) {
+                                   const std::function<client::Reply(std::uint32_t)>& call) {
   int tries = 0;
   for (std::uint32_t host = 0; host < status.hosts.size() && tries < kMostTries; ++host) {
     if (!status.hosts[host] || status.hosts[host]->revision != revision) continue;
     ++tries;
-    if (const client::Reply reply = call(host); reply.done() && index < reply.values.size())
-      return reply.values[index];
+    if (const client::Reply reply = call(host); reply.done() && !reply.values.empty())
+      return reply.values.front();
   }
   return std::nullopt;
 }
 
-std::uint64_t foremost(const client::PlantStatus& status) {
-  std::uint64_t running = 0;
-  for (const std::optional<client::HostReport>& report : status.hosts) {
-    if (report) running = std::max(running, report->revision);
-  }
-  return running;
+std::optional<deploy::Runners> ahead_of(const deploy::Revision& known, const Survey& survey,
+                                        Duration timeout) {
+  return deploy::ahead_of(known, survey.session->client, survey.status, timeout);
 }
 
 /// An operator's machine cannot read the archive, and any other may have missed a deploy.
-std::optional<deploy::Revision> revision_of_hosts(const Survey& survey,
-                                                  const Timeout& timeout) try {
-  const auto ask = [&](std::uint32_t host) {
-    return survey.session->client.description(host, timeout());
-  };
-  return deploy::decode_revision(
-      deploy::from_base64(ask_any(survey.status, foremost(survey.status), ask, 1).value_or("")));
+std::optional<deploy::Revision> revision_of(const deploy::Runners& hosts, const Survey& survey,
+                                            Duration timeout) try {
+  return deploy::decode_revision(stored_revision_of(hosts, survey.session->client, timeout));
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
@@ -64,23 +57,23 @@ bool has_all_of(const plant::Plant& plant, const plant::Plant& other) {
          std::ranges::includes(names_of(plant.controllers), names_of(other.controllers));
 }
 
-/// By the word of the hosts that are past revision `known`. The foremost run `running`.
-std::string difference(const Survey& survey, std::uint64_t known, std::uint64_t running,
-                       const Timeout& timeout) {
+/// By the word of the hosts that are ahead.
+std::string difference(const Survey& survey, const deploy::Runners& ahead, const Timeout& timeout) {
   const plant::Plant& plant = survey.session->plant;
   std::set<std::uint32_t> ids;
   for (const plant::Controller& controller : plant.controllers) ids.insert(controller.id);
   std::set<std::uint32_t> others;
-  for (const std::optional<client::HostReport>& report : survey.status.hosts) {
-    if (!report || report->revision <= known) continue;
+  for (const std::uint32_t host : ahead.hosts) {
+    const std::optional<client::HostReport>& report = survey.status.hosts[host];
+    if (!report) continue;
     for (const client::SeatReport& seat : report->seats) others.insert(seat.status.controller);
     for (const client::VacantSeat& seat : report->vacant) others.insert(seat.controller);
   }
   std::erase_if(others, [&](std::uint32_t id) { return ids.contains(id); });
   if (!others.empty()) return fmt::format("Controllers that are not known here: {}", others.size());
-  const std::optional<std::string> text = ask_any(survey.status, running, [&](std::uint32_t host) {
-    return survey.session->client.programs(host, timeout());
-  });
+  const std::optional<std::string> text =
+      ask_any(survey.status, ahead.head.number,
+              [&](std::uint32_t host) { return survey.session->client.programs(host, timeout()); });
   if (!text) return "It may have other hosts";
   const std::set<std::string> hosts = deploy::decode_holdings(*text).hosts;
   return hosts == names_of(plant.hosts) ? "" : "It has other hosts";
@@ -89,27 +82,26 @@ std::string difference(const Survey& survey, std::uint64_t known, std::uint64_t 
 /// `first` went by `revision`.
 Survey checked(Survey first, const plant::Plant& local, const deploy::Revision& revision,
                plant::Access access, const Timeout& timeout) {
-  const std::uint64_t running = foremost(first.status);
-  if (running > revision.number) {
-    if (const auto theirs = revision_of_hosts(first, timeout);
-        theirs && theirs->number > revision.number)
+  if (const auto ahead = ahead_of(revision, first, timeout())) {
+    if (const auto theirs = revision_of(*ahead, first, timeout());
+        theirs && identity_of(*theirs) != identity_of(revision))
       return survey_plant(local, *theirs, access, timeout);
     first.outdated = true;
-    const std::string differs = difference(first, revision.number, running, timeout);
+    const std::string differs = difference(first, *ahead, timeout);
     if (differs.empty()) return first;
     // A deploy may have come between.
     if (const deploy::Revision newest = deploy::newest_known(local);
-        newest.number > revision.number) {
+        newest.number > revision.number && is_later(newest, revision)) {
       return survey_plant(local, newest, access, timeout);
     }
     first.doubt = fmt::format(
         "this may not cover the whole plant. The hosts run revision {}, which this machine cannot "
         "get. {}. Repeat this once it can, or on a machine that has that revision",
-        running, differs);
+        ahead->head.number, differs);
     return first;
   }
   if (!revision.description.empty()) return first;
-  const std::string text = ask_any(first.status, running, [&](std::uint32_t host) {
+  const std::string text = ask_any(first.status, revision.number, [&](std::uint32_t host) {
                              return first.session->client.description(host, timeout());
                            }).value_or("");
   if (text.empty() || text == plant::read_text(local.file)) return first;
@@ -126,11 +118,13 @@ void Survey::require_no_doubt() const {
   if (!doubt.empty()) throw std::runtime_error(doubt);
 }
 
-std::string stored_revision_of_hosts(const plant::Plant& local, std::uint64_t known) {
-  const Survey seen = look(local, plant::Access::read_only, [] { return client::kStatusTimeout; });
-  if (foremost(seen.status) <= known) return "";
-  const auto ask = [&](std::uint32_t host) { return seen.session->client.description(host); };
-  return deploy::from_base64(ask_any(seen.status, foremost(seen.status), ask, 1).value_or(""));
+std::optional<std::string> stored_revision_of_hosts(const plant::Plant& local,
+                                                    const deploy::Revision& known) {
+  const Survey seen = look(deploy::plant_of(known, local, plant::seated_on({})),
+                           plant::Access::read_only, [] { return client::kStatusTimeout; });
+  const auto ahead = ahead_of(known, seen, client::kCallTimeout);
+  if (!ahead) return std::nullopt;
+  return stored_revision_of(*ahead, seen.session->client, client::kCallTimeout);
 }
 
 plant::Plant whole_plant(const std::string& plant_file) {
@@ -139,12 +133,13 @@ plant::Plant whole_plant(const std::string& plant_file) {
   const Timeout timeout = [] { return client::kStatusTimeout; };
   const Survey first = look(deploy::plant_of(known, local, plant::every_controller),
                             plant::Access::read_only, timeout);
-  if (foremost(first.status) <= known.number) return first.session->plant;
-  if (const auto theirs = revision_of_hosts(first, [] { return client::kCallTimeout; }))
+  const auto ahead = ahead_of(known, first, client::kCallTimeout);
+  if (!ahead) return first.session->plant;
+  if (const auto theirs = revision_of(*ahead, first, client::kCallTimeout))
     return deploy::as_healed(deploy::plant_of(*theirs, local, plant::every_controller));
   throw std::runtime_error(fmt::format(
       "the hosts run revision {}, which this machine cannot get. Repeat this on a host's machine",
-      foremost(first.status)));
+      ahead->head.number));
 }
 
 Known read_known(const std::string& plant_file) {

@@ -38,7 +38,8 @@ Survey survey_plant(Known known, plant::Access access);
 Survey survey_plant(const plant::Plant& local, const deploy::Revision& revision,
                     plant::Access access, const std::function<Duration()>& timeout);
 
-/// Empty unless they run a later one than `known`, and give it.
-std::string stored_revision_of_hosts(const plant::Plant& local, std::uint64_t known);
+/// Nothing unless they run a later one than `known`, and empty if they do not give it.
+std::optional<std::string> stored_revision_of_hosts(const plant::Plant& local,
+                                                    const deploy::Revision& known);
 
 }  // namespace vplc::cli

@@ -207,11 +207,15 @@ std::optional<client::Reply> judge_write(const client::Call& call, const std::st
                                          std::uint64_t own, std::uint64_t missed,
                                          const plant::Plant& plant) {
   const std::uint64_t running = std::max(own, missed);
-  if (call.revision >= running) return std::nullopt;
+  if (call.revision == running) return std::nullopt;
+  // A higher number may be of a line that the plant has left, so its map is compared too.
+  const bool is_higher = call.revision > running;
+  if (is_higher && (!call.panel || missed != 0)) return std::nullopt;
   // An address may have gone to another tag since. A name means what it meant.
   const bool is_remapped =
       call.via == kViaModbus &&
       (!call.panel || call.panel->map != map_of(assignments_of(call), controller, plant));
+  if (is_higher && !is_remapped) return std::nullopt;
   if (is_remapped || missed != 0) {
     return client::Reply{
         .result = call.via == kViaModbus ? client::Result::refused : client::Result::unavailable,

@@ -4,7 +4,8 @@ vplc_python_tests(released test_released/4)
 
 # The upgrade from the last release, which scripts/test-upgrade builds.
 set(program ${PROJECT_SOURCE_DIR}/build-released/vplc)
-foreach(part "upgrade_rolling;1;1" "upgrade_cases;1;3" "upgrade_cases;2;3" "upgrade_cases;3;3")
+foreach(part "upgrade_rolling;1;1" "upgrade_cases;1;3" "upgrade_cases;2;3" "upgrade_cases;3;3"
+             "upgrade_revisions;1;1")
   list(JOIN part . name)
   add_test(NAME released.${name} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
            COMMAND sh -c "test -x $RELEASED || exit 77; exec \"$@\"" upgrade

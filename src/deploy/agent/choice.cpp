@@ -14,16 +14,6 @@ bool follows(const Sight& sight) {
   return is_same && !is_of_another_line(sight.newest, own);
 }
 
-/// Those that `vplc stop` has recorded since the last deploy.
-std::map<std::string, std::uint64_t> new_holds_in(const Revision& revision) {
-  std::map<std::string, std::uint64_t> holds;
-  for (const auto& [name, number] : revision.stopped_by) {
-    if (revision.repeats != 0 && number > revision.repeats && revision.holds.contains(name))
-      holds[name] = revision.holds.at(name);
-  }
-  return holds;
-}
-
 Choice::Step step_for(const Sight& sight) {
   const bool goes_down = sight.newest.number < sight.own.number;
   if (goes_down ? !supersedes(sight.newest, sight.own) : follows(sight)) return Choice::Step::keep;
@@ -39,8 +29,9 @@ Choice::Step step_for(const Sight& sight) {
 Choice choose(const Sight& sight) {
   Choice choice{step_for(sight)};
   const bool goes_down = sight.newest.number < sight.own.number;
-  if (!follows(sight) && (!goes_down || is_of_another_line(sight.own, sight.newest)))
-    choice.stray_holds = new_holds_in(sight.newest);
+  if (sight.newest.repeats != 0 && !follows(sight) &&
+      (!goes_down || is_of_another_line(sight.own, sight.newest)))
+    choice.stray_holds = holds_since(sight.newest.repeats, sight.newest);
   return choice;
 }
 

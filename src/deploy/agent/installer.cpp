@@ -11,13 +11,14 @@
 #include "deploy/agent/choice.hpp"
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/peers.hpp"
+#include "deploy/agent/replacement.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/acceptance.hpp"
 #include "deploy/archive/delivery.hpp"
+#include "deploy/archive/in_force.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
-#include "deploy/plan/rewiring.hpp"
 #include "deploy/plan/shapes.hpp"
 #include "deploy/revision/ancestry.hpp"
 #include "deploy/revision/base64.hpp"
@@ -38,6 +39,8 @@ namespace {
 constexpr Duration kLongestWaitForFields = 4 * kWordOfArchive;
 constexpr Duration kLookEvery = std::chrono::seconds(1);
 constexpr Duration kAcceptEvery = std::chrono::seconds(30);
+/// A deploy asks every host for its holdings, so they are kept small.
+constexpr std::ptrdiff_t kAncestorsTold = 100;
 
 std::filesystem::path data_folder_of(const plant::Plant& local, const std::string& host_name) {
   const bool known = std::ranges::count(local.hosts, host_name, &plant::Host::name) > 0;
@@ -445,6 +448,7 @@ void Installer::find_out_if_behind() {
     const WordOfPeers word = revisions_of_peers(*plant(), host_name_, own, left_.apart_from(own));
     host_->standing().hear_of(word.highest);
     if (word.replacement != 0) host_->standing().hear_of_replacement(word.replacement);
+    peer_has_left_own_ = word.has_left_own;
     if (word.answered) awaits_word_ = false;
   } catch (const std::runtime_error&) {
     // The token cannot be read just now. The states of its copies tell too.
@@ -600,7 +604,7 @@ void Installer::attempt(const std::function<void()>& action) {
 
 std::optional<Revision> Installer::fetch() {
   const bool compared = compared_.exchange(false);
-  const std::uint64_t newest = archive_->newest();
+  std::uint64_t newest = archive_->newest();
   if (newest > 0) receiver_.note_archive_up();
   const bool may_follow =
       archive_is_behind_ && (newest >= kept_->newest() || host_->standing().is_replaced());
@@ -615,18 +619,22 @@ std::optional<Revision> Installer::fetch() {
   uncopied_ = 0;
   stray_holds_.clear();
   if (newest == had) return std::nullopt;
+  // Each host fetches each revision, so the usual case reads it only once.
+  const bool is_judged = !compared || newest > had + 1;
+  if (is_judged) newest = last_to_follow(newest, had);
   try {
-    // If it refuses the newest, a host that has run none must not start from the one before.
-    if (had == 0 && newest > 1) std::ignore = archive_->get(newest, share());
     const auto require_own_line = [&](const Revision& news) {
       const std::scoped_lock lock(mutex_);
-      if (!compared || had != head_.number || !is_of_another_line(news, head_)) return;
+      if (!compared || had != head_.number) return;
+      if (!is_of_another_line(news, head_) && news.rebuilt_in <= had &&
+          (is_judged || !lowers_the_level(news, head_)))
+        return;
       compared_ = false;  // The next look judges it.
       throw std::runtime_error(fmt::format("revision {} in {} does not follow from its own",
                                            news.number, archive_->place()));
     };
     // A backup that a host gave has only the newest.
-    if (newest > had + 1 && archive_->oldest() < newest)
+    if (newest > had + 1 && archive_->has(newest - 1))
       archive_->copy_to(*kept_, newest - 1, share(), require_own_line);
     return archive_->copy_to(*kept_, newest, share(), require_own_line);
   } catch (const std::system_error&) {
@@ -635,25 +643,40 @@ std::optional<Revision> Installer::fetch() {
   }
 }
 
-void Installer::require_fit_replacement(const Revision& own, const Revision& archived) const {
-  const plant::Plant ran = plant_of(own, local_, plant::every_controller);
-  const plant::Plant next = plant_of(archived, local_, plant::every_controller);
-  std::optional<std::string> loss = stranded_values(ran, next);
-  Maps maps = own.former_maps;
-  for (const plant::Controller& each : ran.controllers) maps[each.name] = each.io;
-  for (const plant::Controller& each : next.controllers) {
-    if (loss || !moves_a_coupler(maps[each.name], each)) continue;
-    loss = fmt::format(
-        "couplers of {} would get other places, and so each other's outputs. To keep the places, "
-        "delete that revision and deploy on a host's machine",
-        each.name);
+std::uint64_t Installer::last_to_follow(std::uint64_t newest, std::uint64_t had) {
+  Revision last;
+  Revision own;
+  try {
+    last = archive_->get(newest, Share{});
+    if (last.level < kNewestLevel) own = kept_->get(had, Share{});
+  } catch (const ArchiveDown&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    // If it refuses the newest, a host that has run none must not start from the one before.
+    if (had == 0) throw;
+    return newest;
   }
-  if (loss && !accept_loss_) {
-    throw std::runtime_error(fmt::format(
-        "revision {} in {} does not follow from those that it ran, and {}. Put the revisions "
-        "back, or start it once with --accept-loss",
-        archived.number, archive_->place(), *loss));
-  }
+  const std::uint64_t in_force = number_in_force(*archive_, last, own);
+  if (in_force == newest) return newest;
+  stray_holds_ = holds_since(in_force, last);
+  compared_ = false;
+  if (in_force > had) return in_force;
+  throw std::runtime_error(
+      fmt::format("revision {} in {} was recorded by an earlier release than the plant is "
+                  "committed to, so only "
+                  "its stops count. Run `vplc deploy` of this release, with operate.token",
+                  newest, archive_->place()));
+}
+
+void Installer::require_fit_replacement(std::uint64_t had, std::uint64_t newest) const {
+  if (accept_loss_ || peer_has_left_own_) return;
+  const std::optional<std::string> loss = lost_by_replacing(
+      kept_->get(had, Share{}), archive_->get(newest, Share{}), local_, notices_.amendments());
+  if (!loss) return;
+  throw std::runtime_error(fmt::format(
+      "revision {} in {} does not follow from those that it ran, and {}. Delete the new ones, and "
+      "deploy with --stopped on this host's machine. Or start it once with --accept-loss",
+      newest, archive_->place(), *loss));
 }
 
 void Installer::drop_copies_if_replaced(std::uint64_t newest) {
@@ -686,7 +709,10 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
                                 .is_replaced = host_ != nullptr && host_->standing().is_replaced(),
                                 .accepts_loss = accept_loss_});
   for (const auto& [name, hold] : choice.stray_holds) stray_holds_[name] = hold;
-  if (choice.step == Choice::Step::keep) return;
+  if (choice.step == Choice::Step::keep) {
+    if (newest > had && last.rebuilt_in > had) require_fit_replacement(had, newest);
+    return;
+  }
   if (choice.step == Choice::Step::refuse) {
     archive_is_behind_ = true;
     throw std::runtime_error(fmt::format(
@@ -694,8 +720,7 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
         "back, or start it once with --accept-loss",
         newest, archive_->place()));
   }
-  // Also if a peer has left this line, since it may have compared an earlier revision.
-  require_fit_replacement(kept_->get(had, Share{}), archive_->get(newest, Share{}));
+  require_fit_replacement(had, newest);
   if (choice.step == Choice::Step::await_peers) return;
   left_.add(own);
   for (std::uint64_t number = kept_->oldest(); number <= had; ++number) kept_->erase(number);
@@ -727,6 +752,7 @@ void Installer::catch_up() {
     take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
   }
   host_->standing().confirm();
+  peer_has_left_own_ = false;
   if (awaits_word_.exchange(false)) release_seats();
 }
 
@@ -978,7 +1004,11 @@ std::vector<std::string> Installer::unaccepted_risks(const std::string& controll
 Holdings Installer::holdings() const {
   Holdings holdings{.revision = number_, .unaccepted_losses = unaccepted_losses()};
   if (archive_is_behind_) holdings.ahead_with = revision_id();
-  holdings.left = left_.apart_from(head());
+  Revision own = head();
+  holdings.left = left_.apart_from(own);
+  own.ancestors.erase(own.ancestors.begin(),
+                      own.ancestors.end() - std::min(std::ssize(own.ancestors), kAncestorsTold));
+  holdings.head = std::move(own);
   holdings.probes = archive_->probes();
   holdings.unseated = host_->unseated();
   for (const Laggard& each : laggards()) {

@@ -162,8 +162,11 @@ class Installer {
   /// An archive that was emptied or put back gives a number out again. This drops the host's copies
   /// then, and throws if the archive's revision would leave stored values behind.
   void drop_copies_if_replaced(std::uint64_t newest);
-  /// The same throw.
-  void require_fit_replacement(const Revision& own, const Revision& archived) const;
+  /// The same throw, for the host's revision `had` and the archive's `newest`.
+  void require_fit_replacement(std::uint64_t had, std::uint64_t newest) const;
+  /// `newest`, unless that lowers the level: see in_force.hpp. Throws if that leaves nothing after
+  /// `had`.
+  std::uint64_t last_to_follow(std::uint64_t newest, std::uint64_t had);
   /// From the host's own disk, where a damaged copy is replaced. Throws ArchiveDown if it cannot
   /// be.
   Revision kept_copy(std::uint64_t number);
@@ -280,8 +283,10 @@ class Installer {
   /// The host's copies have been compared with the archive, since that last failed.
   std::atomic<bool> compared_ = false;
   std::atomic<bool> archive_is_behind_ = false;
+  /// See WordOfPeers.
+  std::atomic<bool> peer_has_left_own_ = false;
   std::map<std::uint32_t, std::uint64_t> first_stops_;
-  /// Those of a revision that it refuses, since that only repeats older programs.
+  /// Those of a revision that it refuses, since that repeats older programs or lowers the level.
   std::map<std::string, std::uint64_t> stray_holds_;
   /// A sound revision that the host's disk did not take.
   std::atomic<std::uint64_t> uncopied_ = 0;

@@ -18,6 +18,7 @@ struct Evidence {
   std::optional<Level> ran_at;
   /// That of a host which has started there, or else the newest for a folder that was formatted.
   std::optional<Level> likely;
+  std::map<std::uint32_t, std::uint64_t> runs;
 };
 
 Evidence evidence_in(const plant::Plant& plant, const fs::path& data_folder) try {
@@ -25,7 +26,7 @@ Evidence evidence_in(const plant::Plant& plant, const fs::path& data_folder) try
   const std::string bytes = read_file(data_folder / "retained.log", SIZE_MAX);
   copy.file.emplace(bytes.begin(), bytes.end());
   const store::Log log(copy, 0, plant::read_plant_id(plant));
-  if (!log.moves().empty()) return {.ran_at = log.level()};
+  if (!log.moves().empty()) return {.ran_at = log.level(), .runs = log.moves()};
   if (log.origin() == wire::LogOrigin::unknown) return {};
   return {.likely = has_started_from_files(data_folder) ? log.found_level() : kNewestLevel};
 } catch (const std::runtime_error&) {
@@ -67,6 +68,11 @@ Level level_of_files(const plant::Plant& peers, const fs::path& data_folder) {
 
 Level level_of_files(const plant::Plant& local) {
   return level_shown(local).value_or(plant::level_of_keys(local));
+}
+
+std::map<std::uint32_t, std::uint64_t> runs_on_disk(const plant::Plant& plant,
+                                                    const fs::path& data_folder) {
+  return evidence_in(plant, data_folder).runs;
 }
 
 plant::Plant files_as_run(const plant::Plant& local) {

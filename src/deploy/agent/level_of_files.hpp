@@ -14,6 +14,10 @@ Level level_of_files(const plant::Plant& peers, const std::filesystem::path& dat
 /// For a command, which asks the hosts, and then the data folders that this machine has.
 Level level_of_files(const plant::Plant& local);
 
+/// The store::Log::moves of a host that does not run. None if this machine cannot read its log.
+std::map<std::uint32_t, std::uint64_t> runs_on_disk(const plant::Plant& plant,
+                                                    const std::filesystem::path& data_folder);
+
 /// The plant of this machine's file, read by the rules that its hosts go by. Where nothing shows
 /// that it has run, those are the newest.
 plant::Plant files_as_run(const plant::Plant& local);

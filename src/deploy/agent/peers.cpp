@@ -4,6 +4,7 @@
 
 #include "client/client.hpp"
 #include "client/limits.hpp"
+#include "deploy/agent/foremost.hpp"
 #include "deploy/revision/ancestry.hpp"
 #include "plant/keys/certificate.hpp"
 
@@ -43,20 +44,22 @@ WordOfPeers revisions_of_peers(const plant::Plant& plant, const std::string& hos
   const client::PlantStatus status = client.status();
   const std::vector<std::string> line = ancestors_after(own);
   WordOfPeers word{.answered = !status.refusals.empty()};
-  for (std::uint32_t host = 0; host < peers.hosts.size(); ++host) {
-    const std::optional<client::HostReport>& report = status.hosts[host];
-    if (!report) continue;
-    if (report->revision != 0 && std::ranges::count(line, report->revision_id) == 0) {
-      const client::Reply reply = client.programs(host, client::kSilenceTimeout);
-      if (!reply.done()) continue;
-      const std::set<std::string> theirs = decode_holdings(reply.values.at(0)).left;
-      if (std::ranges::find_first_of(line, theirs) != line.end())
-        word.replacement = report->revision;
+  auto answers = std::ranges::count_if(status.hosts, &std::optional<client::HostReport>::has_value);
+  for (const Runners& each : others_than(own, client, status, client::kSilenceTimeout)) {
+    const Revision& theirs = each.head;
+    if (!each.left) {
+      answers -= std::ssize(each.hosts);
+      continue;
     }
-    word.answered = true;
-    if (!left.contains(report->revision_id))
-      word.highest = std::max(word.highest, report->revision);
+    if (std::ranges::find_first_of(line, *each.left) != line.end())
+      word.replacement = theirs.number;
+    if (own.number > 0 && each.left->contains(identity_of(own))) word.has_left_own = true;
+    if (left.contains(each.identity) || !is_later(theirs, own)) continue;
+    word.highest = std::max(word.highest, theirs.number);
+    // The hosts of a plant that was rebuilt have left no line.
+    if (theirs.number <= own.number) word.replacement = theirs.number;
   }
+  word.answered = word.answered || answers > 0;
   return word;
 }
 

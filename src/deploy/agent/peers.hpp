@@ -10,10 +10,12 @@ plant::Plant peers_of(const plant::Plant& plant, const std::string& host_name);
 
 struct WordOfPeers {
   bool answered = false;
-  /// The highest that any of them has taken up or awaits.
+  /// The highest that any of them runs, of those that came after this host's own.
   std::uint64_t highest = 0;
-  /// One for which a peer has left the line of this host's own, or 0. Its number may be lower.
+  /// One of a line that has replaced that of this host's own, or 0. Its number may be lower.
   std::uint64_t replacement = 0;
+  /// A peer ran this host's own revision or a later one, and found the new line fit to follow it.
+  bool has_left_own = false;
 };
 
 /// `own` is this host's revision. A peer that runs one of those that it has `left` does not count.

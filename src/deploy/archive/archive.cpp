@@ -121,6 +121,10 @@ class FolderArchive final : public Archive {
     return all.empty() ? 0 : *all.begin();
   }
 
+  [[nodiscard]] bool has(std::uint64_t number) const override {
+    return fs::exists(file_of(number));
+  }
+
   [[nodiscard]] std::string place() const override { return folder_; }
 
   void erase(std::uint64_t number) override { fs::remove(file_of(number)); }
@@ -245,7 +249,8 @@ Revision Archive::copy_to(const fs::path& file, std::uint64_t number,
       number == 0 ? encode(Revision()) : read_news(number, [&] { return std::string(before); });
   Revision revision = number == 0 ? Revision() : decode(number, text, share);
   try {
-    if (text != before) replace_file(file, text);
+    // If the revisions are lost, the copy may be the last that shows how the line goes on.
+    if (text != before && (number != 0 || before.empty())) replace_file(file, text);
   } catch (const std::system_error&) {
     // Commands then go by an older copy while etcd is down, or by their files.
   }
@@ -280,6 +285,14 @@ std::string Archive::digest_of(const Revision& revision) const {
 bool Archive::put(const Revision& revision, Archive* copy) {
   if (recorder_) return recorder_(revision);
   const std::string text = text_of(revision);
+  // One that cannot be read would stop all hosts and commands from following the revisions.
+  try {
+    std::ignore = decode_revision(text);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("revision {} was not recorded, since it could not be read again: {}",
+                    revision.number, error.what()));
+  }
   // Reading it back tells of an attempt whose answer was lost.
   if (!create(revision.number, text) &&
       (oldest() > revision.number || read(revision.number) != text))

@@ -34,6 +34,8 @@ class Archive {
   [[nodiscard]] virtual std::uint64_t newest() const = 0;
   /// The same for the lowest.
   [[nodiscard]] virtual std::uint64_t oldest() const = 0;
+  /// Those between a copy that was put back and the recovery from that are missing.
+  [[nodiscard]] virtual bool has(std::uint64_t number) const = 0;
   /// For messages.
   [[nodiscard]] virtual std::string place() const = 0;
 

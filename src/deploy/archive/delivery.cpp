@@ -16,10 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path delivered_in(const fs::path& folder) {
-  return folder / "delivered.json";
-}
-
 /// The host could not change what another user has made there.
 bool is_own(const fs::path& folder) {
   struct stat found {};
@@ -71,6 +67,10 @@ void Delivery::leave_code(const std::string& host, Archive& kept) const {
     if (const std::string parcel = archive_.get_code(id); !parcel.empty())
       kept.put_code(id, parcel);
   }
+}
+
+fs::path delivered_in(const fs::path& folder) {
+  return folder / "delivered.json";
 }
 
 bool take_delivery(const fs::path& folder, const Revision& own) {

@@ -26,6 +26,8 @@ class Delivery {
   std::map<std::string, std::optional<Revision>> hosts_;
 };
 
+/// Its place in a host's folder of revisions.
+std::filesystem::path delivered_in(const std::filesystem::path& folder);
 /// For a host that cannot reach the archive: makes what was left in its folder of revisions the
 /// newest there, and returns whether there was any. Throws ArchiveDown if that is of another line
 /// than `own`, which must be judged against the archive.

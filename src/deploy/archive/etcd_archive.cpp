@@ -102,6 +102,11 @@ class EtcdArchive final : public Archive {
     return name.empty() ? 0 : std::stoull(name.substr(prefix_.size()));
   }
 
+  [[nodiscard]] bool has(std::uint64_t number) const override {
+    return gateway_.ask("range", {{"key", key_of(prefix_, number)}, {"keys_only", true}})
+        .contains("kvs");
+  }
+
   [[nodiscard]] std::string place() const override { return "etcd under " + prefix_; }
 
   void sign_for(const std::string& token) override { token_ = token; }

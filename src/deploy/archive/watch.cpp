@@ -22,15 +22,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLookEvery = std::chrono::milliseconds(250);
 
-/// Plants can share a cache folder.
-fs::path copy_of(const plant::Plant& local) {
-  return local.cache_folder / fmt::format("revision-{:.8}.json", hex_digest(local.name));
-}
-
 Revision get_and_keep(const plant::Plant& local, const Archive& archive, std::uint64_t number,
                       const std::optional<Share>& share = {}) {
   return local.etcd.empty() ? archive.get(number, share)
-                            : archive.copy_to(copy_of(local), number, share);
+                            : archive.copy_to(cache_file_of(local), number, share);
 }
 
 /// The hosts raise the alarm for that. Any other failure may be this machine's alone.
@@ -85,15 +80,21 @@ Found find_any(const plant::Plant& local, const std::optional<Share>& share, Uns
 
 /// Whether what was found is older than `own`.
 bool has_gone_back(const Found& found, const Revision& own) {
-  if (repeats_an_ancestor(found.revision, own)) return true;
+  if (repeats_an_ancestor(found.revision, own) || lowers_the_level(found.revision, own))
+    return true;
   return found.newest.value_or(found.revision.number) < own.number &&
          !supersedes(found.revision, own);
 }
 
 }  // namespace
 
+fs::path cache_file_of(const plant::Plant& local) {
+  // Plants can share a cache folder.
+  return local.cache_folder / fmt::format("revision-{:.8}.json", hex_digest(local.name));
+}
+
 std::optional<Revision> cached(const plant::Plant& local) {
-  if (std::optional<Revision> copy = read_copy(copy_of(local))) return copy;
+  if (std::optional<Revision> copy = read_copy(cache_file_of(local))) return copy;
   // Where releases up to 0.6.0 kept it.
   std::optional<Revision> copy = read_copy(local.cache_folder / "revision.json");
   return copy && !is_another_plants(*copy, local) ? copy : std::nullopt;
@@ -167,8 +168,9 @@ void Watch::look(const Archive& archive) {
   const bool hosts_went_back = newest < position_.last.number && newest == revision_of_hosts_;
   if ((newest != before && newest != 0) || hosts_went_back) {
     Revision revision = archive.get(newest);
-    if (hosts_went_back || supersedes(revision, position_.last)) {
-      if (!local_.etcd.empty()) archive.copy_to(copy_of(local_), newest, Share{});
+    if (hosts_went_back ||
+        (supersedes(revision, position_.last) && !lowers_the_level(revision, position_.last))) {
+      if (!local_.etcd.empty()) archive.copy_to(cache_file_of(local_), newest, Share{});
       position_.unstored = revision;
       store();
       position_.last = head_only(revision);

@@ -16,6 +16,7 @@ namespace vplc::deploy {
 Revision newest_or_kept(const plant::Plant& local);
 /// If it can get none, it says so on standard error, and gives revision 0.
 Revision newest_known(const plant::Plant& local, const std::optional<Share>& share = {});
+std::filesystem::path cache_file_of(const plant::Plant& local);
 /// The copy, if there is one.
 std::optional<Revision> cached(const plant::Plant& local);
 /// The copy, if there is one and etcd is silent for that long. It may be out of date.

@@ -81,7 +81,7 @@ void mark_stops(const Passage& passage, Revision& next) {
   }
 }
 
-/// With the hosts off, nobody can tell whether such a controller is lost.
+/// The controller may be lost by the time that its hosts have this revision, and must then wait.
 void mark_restarts(const Passage& passage, Revision& next) {
   std::set<std::uint32_t> waited;
   for (const plant::Controller& each : passage.from.controllers) {
@@ -142,7 +142,8 @@ void mark_changes(const Passage& passage, const Revision& last, Revision& next) 
   note_reseated(judged, next.placements, next.number, next.reseated_in);
   mark_hosts(passage, last, next);
   mark_stops(passage, next);
-  if (passage.at_standstill) return mark_restarts(passage, next);
+  mark_restarts(passage, next);
+  if (passage.at_standstill) return;
   for (const Names* names : {&passage.change.relocated, &passage.change.removed}) {
     for (const std::string& name : *names) {
       const wire::Epoch epoch =
@@ -152,17 +153,26 @@ void mark_changes(const Passage& passage, const Revision& last, Revision& next) 
   }
 }
 
-void recall_removed(const plant::Plant& from, const std::map<std::uint32_t, Holdings>& holdings,
-                    const plant::Plant& to, Revision& running) {
+void note_remains(const std::string& host, const std::map<std::uint32_t, std::uint64_t>& runs,
+                  Revision& running) {
+  if (runs.empty()) return;
+  std::set<std::uint32_t> placed;
+  for (const auto& [name, placement] : running.placements)
+    placed.insert(plant::controller_id(name));
+  for (const auto& [id, move] : runs) {
+    if (placed.contains(id)) continue;
+    Remains& remains = running.remains[id];
+    if (move > remains.move) remains = {.move = move};
+    if (move == remains.move) remains.hosts.insert(host);
+  }
+}
+
+void recall_removed(const plant::Plant& to, Revision& running) {
   for (const plant::Controller& controller : to.controllers) {
-    if (running.placements.contains(controller.name)) continue;
-    std::map<std::uint64_t, Names> by_move;
-    for (const auto& [host, held] : holdings) {
-      if (const auto found = held.unseated.find(controller.id); found != held.unseated.end())
-        by_move[found->second].push_back(from.hosts[host].name);
-    }
-    if (by_move.empty()) continue;
-    auto& [move, hosts] = *by_move.rbegin();
+    const auto found = running.remains.extract(controller.id);
+    if (!found || running.placements.contains(controller.name)) continue;
+    const auto& [move, on] = found.mapped();
+    Names hosts(on.begin(), on.end());
     if (hosts.size() > kMaxSeats) hosts.resize(kMaxSeats);
     running.placements[controller.name] = {.seats = hosts};
     if (move != 0) running.moves[controller.name] = {.move = move};

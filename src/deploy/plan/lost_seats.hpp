@@ -31,10 +31,11 @@ struct Passage {
 /// `last`, and those of this change.
 void mark_changes(const Passage& passage, const Revision& last, Revision& next);
 
-/// No revision knows a controller that was removed before the revisions were lost. If `to` has it
-/// again, this gives it a placement on the hosts whose disks know it.
-void recall_removed(const plant::Plant& from, const std::map<std::uint32_t, Holdings>& holdings,
-                    const plant::Plant& to, Revision& running);
+/// Adds to Revision::remains. `runs` is the store::Log::moves of that host.
+void note_remains(const std::string& host, const std::map<std::uint32_t, std::uint64_t>& runs,
+                  Revision& running);
+/// Gives each controller of `to` that has remains a placement on the hosts whose disks have them.
+void recall_removed(const plant::Plant& to, Revision& running);
 
 /// The sentence of `stranded_values`, unless the controller has a seat on that host.
 std::optional<std::string> lost_seat(const plant::Plant& plant, const plant::Controller& controller,

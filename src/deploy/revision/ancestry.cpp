@@ -35,6 +35,7 @@ Revision head_only(const Revision& revision) {
   return {.number = revision.number,
           .id = revision.id,
           .time = revision.time,
+          .level = revision.level,
           .repeats = revision.repeats,
           .ancestors = revision.ancestors};
 }
@@ -66,6 +67,44 @@ bool supersedes(const Revision& archived, const Revision& own) {
   if (archived.number == own.number) return is_of_another_line(own, archived);
   if (descends(own, archived) == true) return false;
   return (!archived.id.empty() && is_of_another_line(own, archived)) || archived.time > own.time;
+}
+
+bool is_later(const Revision& one, const Revision& other) {
+  if (one.number == 0 || other.number == 0 || one.time.empty() || other.time.empty())
+    return one.number > other.number;
+  if (repeats_an_ancestor(one, other)) return false;
+  if (repeats_an_ancestor(other, one)) return true;
+  const bool is_higher = one.number > other.number;
+  if ((is_higher ? descends(one, other) : descends(other, one)) == true) return is_higher;
+  return std::tie(one.time, one.number) > std::tie(other.time, other.number);
+}
+
+bool lowers_the_level(const Revision& later, const Revision& earlier) {
+  return earlier.number > 0 && later.number > earlier.number && later.level < earlier.level &&
+         !is_of_another_line(later, earlier);
+}
+
+std::map<std::string, std::uint64_t> holds_since(std::uint64_t number, const Revision& revision) {
+  std::map<std::string, std::uint64_t> holds;
+  for (const auto& [name, given_in] : revision.stopped_by) {
+    if (given_in > number && revision.holds.contains(name)) holds[name] = revision.holds.at(name);
+  }
+  return holds;
+}
+
+Revision in_place_of(const Revision& last, Revision sound, std::uint64_t since) {
+  for (const auto& [name, hold] : holds_since(since, last)) {
+    sound.stopped_by[name] = last.number;
+    sound.holds[name] = hold;
+  }
+  const bool is_ancestor = sound.number <= last.number && descends(last, sound) == true;
+  sound.repeats = is_ancestor ? last_deployed(sound) : 0;
+  if (sound.rollback_goal == sound.number) sound.rollback_goal = last.number;
+  sound.number = last.number;
+  sound.id = last.id;
+  sound.time = last.time;
+  sound.ancestors = last.ancestors;
+  return sound;
 }
 
 }  // namespace vplc::deploy

@@ -25,4 +25,19 @@ bool repeats_an_ancestor(const Revision& archived, const Revision& own);
 /// where ancestors cannot.
 bool supersedes(const Revision& archived, const Revision& own);
 
+/// Whether `one` came after `other`, wherever each was found. Along a line the numbers tell, and
+/// between two lines the clocks do.
+bool is_later(const Revision& one, const Revision& other);
+
+/// Whether `later` goes on from `earlier` at a lower level. Only a command of an earlier release
+/// does that, and it also leaves out all else that it does not know.
+bool lowers_the_level(const Revision& later, const Revision& earlier);
+
+/// By controller, the holds that were given in the revisions after that number, up to `revision`.
+std::map<std::string, std::uint64_t> holds_since(std::uint64_t number, const Revision& revision);
+
+/// What `sound` has, in the place of `last`, for a revision that is to follow `last` without taking
+/// anything from it but the holds that came after the revision `since`.
+Revision in_place_of(const Revision& last, Revision sound, std::uint64_t since);
+
 }  // namespace vplc::deploy

@@ -6,10 +6,12 @@
 #include "deploy/agent/own_description.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/archive.hpp"
+#include "deploy/archive/in_force.hpp"
 #include "deploy/archive/saved_places.hpp"
 #include "deploy/folder/base.hpp"
 #include "deploy/revision/layout.hpp"
 #include "deploy/revision/program_copy.hpp"
+#include "deploy/rollout/recovery.hpp"
 #include "deploy/rollout/rollout.hpp"
 #include "plant/description/relocate.hpp"
 
@@ -46,7 +48,9 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
   const plant::Plant& local = own.plant;
   const std::unique_ptr<Archive> archive = archive_of(local);
   Revision revision = stored.empty() ? Revision() : decode_revision(stored);
-  const std::uint64_t newest = stored.empty() ? archive->newest() : revision.number;
+  const std::uint64_t newest =
+      stored.empty() ? number_in_force(*archive, archive->get(archive->newest(), Share{}))
+                     : revision.number;
   const fs::path within = within_plant(local, local.revisions_folder);
   const fs::path revisions = folder / (within.empty() ? fs::path("revisions") : within);
   if (!stored.empty()) {
@@ -54,7 +58,7 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
     write_file(revisions / fmt::format("{}.json", newest), stored);
   } else if (newest > 0) {
     const std::unique_ptr<Archive> copy = folder_archive(revisions);
-    if (archive->oldest() < newest) archive->copy_to(*copy, newest - 1);
+    if (archive->has(newest - 1)) archive->copy_to(*copy, newest - 1);
     revision = archive->copy_to(*copy, newest);
     // Hosts may have no compiler. An id from etcd becomes a file's name.
     for (const std::string& id : archive->code_ids()) {
@@ -68,6 +72,12 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
       newest > 0 ? plant_of(revision, local, plant::every_controller) : ask_hosts(local, revision);
   note_started_since(plant, revision, revisions);
   save_places(revision, local, folder);
+  if (newest > 0 && !local.etcd.empty()) {
+    // etcd's plant has no use for the `revisions` folder, so that may get left out of a rebuild.
+    Revision second = revision;
+    second.stopped_by = still_stopped_by(revision, revisions);
+    write_file(backup_copy_beside(folder / local.file.filename()), encode(second));
+  }
   plant::Locations locations{.programs = copy_programs(plant, revision, folder)};
   if (newest > 0 && local.etcd.empty()) locations.revisions = revisions.lexically_relative(folder);
   write_file(

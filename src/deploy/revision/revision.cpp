@@ -107,19 +107,31 @@ void read_additions(const Json& json, Sources& sources) {
   if (json.contains("slices")) json["slices"].get_to(sources.dialect.slices);
 }
 
-/// Many controllers share a program, and so its losses.
-using LossGroups = std::map<std::set<std::string>, std::vector<std::string>>;
-
-LossGroups grouped(const Losses& losses) {
-  LossGroups groups;
+/// Many controllers share a program, and so its losses. Each group is a list of the sentences and a
+/// list of the controllers.
+Json grouped(const Losses& losses) {
+  std::map<std::set<std::string>, std::vector<std::string>> groups;
   for (const auto& [name, sentences] : losses) groups[sentences].push_back(name);
-  return groups;
+  Json json = Json::array();
+  for (const auto& [sentences, names] : groups) json.push_back(Json::array({sentences, names}));
+  return json;
 }
 
-Losses ungrouped(const LossGroups& groups) {
+/// Releases up to 0.8.0 stored a group of two sentences and two controllers as an object, in which
+/// the first of each list is the key of the second. Only a sentence has a space.
+Json as_lists(const Json& group) {
+  if (!group.is_object()) return group;
+  Json lists = Json::array({Json::array(), Json::array()});
+  for (const auto& [first, second] : group.items())
+    lists[first.find(' ') != std::string::npos ? 0 : 1] = Json::array({first, second});
+  return lists;
+}
+
+Losses ungrouped(const Json& groups) {
   Losses losses;
-  for (const auto& [sentences, names] : groups) {
-    for (const std::string& name : names) losses[name] = sentences;
+  for (const Json& group : groups) {
+    const Json lists = as_lists(group);
+    for (const Json& name : lists.at(1)) lists.at(0).get_to(losses[name.get<std::string>()]);
   }
   return losses;
 }
@@ -139,6 +151,9 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.id.empty()) head["id"] = revision.id;
   if (revision.repeats != 0) head["repeats"] = revision.repeats;
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
+  if (revision.rebuilt_in != 0) head["rebuilt_in"] = revision.rebuilt_in;
+  for (const auto& [id, left] : revision.remains)
+    head["remains"].push_back({{"id", id}, {"move", left.move}, {"hosts", left.hosts}});
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   if (!revision.holds.empty()) head["holds"] = revision.holds;
   if (!revision.moves.empty()) head["moves"] = revision.moves;
@@ -183,15 +198,16 @@ void read_head(const Json& json, Revision& revision) {
   json.at("time").get_to(revision.time);
   json.at("accepts_loss").get_to(revision.accepts_loss);
   revision.rollback_goal = json.value("rollback_goal", std::uint64_t{0});
-  if (json.contains("losses_shown")) {
-    revision.losses_shown = ungrouped(json["losses_shown"].get<LossGroups>());
-  }
+  if (json.contains("losses_shown")) revision.losses_shown = ungrouped(json["losses_shown"]);
   for (const auto& [name, io] : json.value("former_maps", std::map<std::string, Json>()))
     revision.former_maps[name] = io_map_of(io);
   revision.id = json.value("id", "");
   revision.repeats = json.value("repeats", std::uint64_t{0});
   revision.origin = json.value("origin", "");
   revision.seats_unchecked = json.value("seats_unchecked", false);
+  revision.rebuilt_in = json.value("rebuilt_in", std::uint64_t{0});
+  for (const Json& left : json.value("remains", Json::array()))
+    revision.remains[left.at("id")] = {left.at("move"), left.at("hosts")};
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
   if (json.contains("holds")) json["holds"].get_to(revision.holds);
   if (json.contains("moves")) json["moves"].get_to(revision.moves);
@@ -604,7 +620,9 @@ std::string encode(const Revision& revision) {
 }
 
 std::string encode(const Holdings& holdings) {
-  return Json(holdings).dump();
+  Json json = holdings;
+  if (holdings.head) json["head"] = *holdings.head;
+  return json.dump();
 }
 
 Revision decode_revision(std::string_view text, const std::optional<Share>& share) {
@@ -627,7 +645,12 @@ Revision decode_revision(std::string_view text, const std::optional<Share>& shar
 }
 
 Holdings decode_holdings(std::string_view text) {
-  return or_damaged([&] { return Json::parse(text).get<Holdings>(); });
+  return or_damaged([&] {
+    const Json json = Json::parse(text);
+    auto holdings = json.get<Holdings>();
+    if (json.contains("head")) holdings.head = json["head"].get<Revision>();
+    return holdings;
+  });
 }
 
 }  // namespace vplc::deploy

@@ -72,6 +72,15 @@ using Maps = std::map<std::string, IoMap>;
 /// All are relative to the description's folder.
 using Folders = std::map<std::string, std::vector<std::string>>;
 
+/// Where a controller that no placement names has left its retained values.
+struct Remains {
+  /// See Past::move.
+  std::uint64_t move = 0;
+  std::set<std::string> hosts;
+
+  bool operator==(const Remains&) const = default;
+};
+
 struct Revision {
   /// Counts from 1. 0: not recorded.
   std::uint64_t number = 0;
@@ -98,6 +107,11 @@ struct Revision {
   std::uint64_t repeats = 0;
   /// Its seats were worked out with no knowledge of those that the hosts had before.
   bool seats_unchecked = false;
+  /// The last revision that went on with the line but worked out all seats afresh, as a rebuild
+  /// does. A host whose own is from before that checks what it would lose.
+  std::uint64_t rebuilt_in = 0;
+  /// By the id of a controller that was deleted from the file before the first deploy.
+  std::map<std::uint32_t, Remains> remains;
   /// By the name of a controller that was rebuilt, brought back or held, the revision that did so.
   /// Its next run begins stopped.
   std::map<std::string, std::uint64_t> stopped_by;
@@ -161,6 +175,8 @@ struct Share {
 struct Holdings {
   /// The newest revision that it can run.
   std::uint64_t revision = 0;
+  /// Its `head_only`, with the last few ancestors. Release 0.8.0 gives none.
+  std::optional<Revision> head;
   /// The programs that it started from files, since no revision had them.
   Revision unrecorded;
   /// The `shape_of` each controller that has a seat there.

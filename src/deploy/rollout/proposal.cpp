@@ -6,11 +6,14 @@
 
 #include "base/error.hpp"
 #include "client/credentials.hpp"
+#include "client/limits.hpp"
 #include "deploy/agent/last_start.hpp"
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/started_since.hpp"
+#include "deploy/archive/in_force.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/heal/inquiry.hpp"
+#include "deploy/heal/noticeboard.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_runs.hpp"
@@ -59,6 +62,14 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
   return std::move(files.revision);
 }
 
+/// That revision, or what the hosts run in its place if it lowers the level.
+Revision in_force_at(const Archive& archive, std::uint64_t number, bool* is_lowered = nullptr) {
+  Revision revision = archive.get(number);
+  const std::uint64_t in_force = number_in_force(archive, revision);
+  if (is_lowered != nullptr) *is_lowered = in_force != number;
+  return in_force == number ? revision : in_place_of(revision, archive.get(in_force), in_force);
+}
+
 /// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
 /// else the one before the last change.
 std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, bool undo) {
@@ -72,16 +83,16 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
   if (undo && goal == 0)
     throw std::runtime_error("the last deploy was no rollback, so there is none to undo");
   const Revision last = last_change(newest, [&](std::uint64_t number) {
-    if (number < archive.oldest()) {
+    if (!archive.has(number)) {
       throw std::runtime_error(fmt::format(
           "a rollback needs revision {}, which has been deleted. Deploy the older files instead",
           number));
     }
-    return archive.get(number);
+    return in_force_at(archive, number);
   });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {
-    if (has_same_files(last, archive.get(last.number - 1))) {
+    if (has_same_files(last, in_force_at(archive, last.number - 1))) {
       fmt::print(stderr,
                  "vplc: revision {} only moved seats, which a rollback does not move back. To go "
                  "back further, deploy the older files\n",
@@ -97,7 +108,7 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
 
 /// What the revision `goal` does not say stays as it is.
 Revision rolled_back(const Archive& archive, std::uint64_t goal, const Revision& running) {
-  Revision earlier = archive.get(goal);
+  Revision earlier = in_force_at(archive, goal);
   if (earlier.description.empty()) earlier.description = running.description;
   for (const auto& [name, sources] : running.controllers) {
     if (!earlier.controllers.contains(name)) earlier.take(running, name);
@@ -133,23 +144,38 @@ Revision with_description(Revision revision, const plant::Plant& local, const st
   return revision;
 }
 
-/// In a plant that has grown, the seats are not those that its description would give.
-void keep_seats(const Revision& last, const plant::Plant& local, Revision& described) {
-  if (last.placements.empty()) return;
-  std::set<std::string> hosts{""};
-  const plant::Plant plant = read_beside(local, described.description, plant::seated_on({}));
-  for (const plant::Host& host : plant.hosts) hosts.insert(host.name);
-  for (const auto& [name, old] : last.placements) {
-    if (!std::ranges::all_of(old.seats,
-                             [&](const std::string& host) { return hosts.contains(host); }))
-      continue;
-    const auto found = described.placements.find(name);
-    if (found == described.placements.end() || found->second.pinned != old.pinned) continue;
-    found->second.seats = old.seats;
-    found->second.order = old.order;
-    found->second.uncounted = old.uncounted;
-    found->second.founding = old.founding;
+/// Those of the hosts that answer, and those that stopped hosts have saved on this machine.
+std::vector<Amendment> known_amendments(const plant::Plant& plant, bool is_stopped) {
+  std::vector<Amendment> all = ask_for_amendments(plant, Asking::all_hosts);
+  if (!is_stopped || !may_be_amended(plant)) return all;
+  for (const plant::Host& host : plant.hosts) {
+    std::ranges::move(Noticeboard(data_folder_in_use(plant, host)).amendments(),
+                      std::back_inserter(all));
   }
+  return all;
+}
+
+/// A controller may have been removed by a deploy that did not know of its stand-ins.
+void amend_removed(const std::vector<Amendment>& amendments, const plant::Plant& plant,
+                   std::map<std::string, Placement>& placements) {
+  std::map<std::string, const Amendment*> last;
+  for (const Amendment& each : amendments) {
+    const auto found = placements.find(each.controller);
+    if (found == placements.end() || plant.has_controller(plant::controller_id(each.controller)))
+      continue;
+    const Placement& old = found->second;
+    const std::uint64_t founding =
+        old.founding != 0 ? old.founding : plant::Plant::founding_of(old.seats);
+    if (each.layout.seated_in != old.seated_in || each.layout.founding != founding) continue;
+    const Amendment*& best = last[each.controller];
+    if (best == nullptr || each.follows(*best)) best = &each;
+  }
+  for (const auto& [name, amendment] : last) amendment->lay_over(placements.at(name), plant);
+}
+
+bool any_host_answers(const plant::Plant& plant) {
+  const client::PlantStatus status = client::Client(plant, plant::Access::operate).status();
+  return std::ranges::any_of(status.hosts, &std::optional<client::HostReport>::has_value);
 }
 
 Takers takers(const Options& options) {
@@ -191,6 +217,7 @@ std::unique_ptr<Archive> open_archive(const Options& options, const plant::Plant
 
 Proposal::Proposal(OwnDescription given)
     : options(), own(std::move(given)), archive(archive_of(own.plant)) {
+  find_newest(false);
   find_what_runs();
 }
 
@@ -200,6 +227,7 @@ Proposal::Proposal(Options given)
       archive(open_archive(options, own.plant)) {
   const plant::Plant& local = own.plant;
   if (options.rollback) {
+    find_newest(true);
     find_what_runs();
     rollback_goal = goal_of_rollback(*archive, newest, options.undo);
     wanted = rolled_back(*archive, rollback_goal, running);
@@ -209,52 +237,79 @@ Proposal::Proposal(Options given)
     // None of this depends on what runs, and in a large plant each part takes a while.
     auto files = std::async(std::launch::async, from_files, std::cref(local), own.text);
     auto described = std::async(std::launch::async, [&] { return plant::Plant(local); });
+    find_newest(!options.sign);
     find_what_runs();
-    // New programs get the rules of the plant's level, which was not known until now.
-    const bool fits = local.rules == newest.level;
-    after = fits ? described.get()
-                 : read_beside(local, own.text, plant::every_controller, newest.level);
+    // New programs get the rules of the plant's level, which was not known until now. A deploy
+    // that only mends the revisions must not change what the programs mean.
+    const bool keeps_rules = recovery || (options.sign && newest.number > 0);
+    const Level rules = keeps_rules ? newest.rules : newest.level;
+    const bool fits = local.rules == rules;
+    after = fits ? described.get() : read_beside(local, own.text, plant::every_controller, rules);
     wanted = with_warnings(fits ? files.get() : from_files(after, own.text), after, running);
   }
   wanted.level = after.level = newest.level;
   plan_change();
 }
 
+void Proposal::find_newest(bool may_recover) {
+  const plant::Plant& local = own.plant;
+  newest = in_force_at(*archive, archive->newest(), &is_lowered);
+  if (newest.number == 0) require_fit_name(local);
+  if (may_recover) recovery = find_recovery(local, newest);
+  // Hosts that run say for themselves if the archive lacks their revision.
+  if (recovery && any_host_answers(local)) recovery.reset();
+  if (newest.number == 0) places = saved_places(local);
+  if (recovery) {
+    newest = recovery->base;
+    is_lowered = false;
+    if (!recovery->is_rebuild) places.clear();
+  }
+  if (newest.number == 0) newest.level = newest.rules = level_of_files(local);
+}
+
 void Proposal::find_what_runs() {
   const plant::Plant& local = own.plant;
-  newest = archive->get(archive->newest());
-  if (newest.number == 0) require_fit_name(local);
-  if (newest.number == 0) newest.level = newest.rules = level_of_files(local);
   std::optional<Revision> described;
   if (newest.description.empty()) described = with_description(newest, local, own.text);
-  const Revision last = options.stopped ? last_kept(local) : Revision();
-  if (described) keep_seats(last, local, *described);
   const Revision& base = described ? *described : newest;
   const auto stopped_by = still_stopped_by(newest, local.revisions_folder);
-  if (newest.number == 0) places = saved_places(local);
   before = with_places(plant_of(base, local, plant::every_controller), places);
   Maps former_maps = newest.former_maps;
-  // If revisions were lost, the places are still those that the hosts last had.
-  if (last.number > newest.number || repeats_an_ancestor(newest, last)) {
-    former_maps = last.maps();
+  // New disks take new seats, but the couplers keep their places.
+  if (recovery && recovery->is_rebuild) {
+    former_maps = recovery->copy.maps();
     before = with_places(std::move(before), former_maps);
     for (const plant::Controller& each : before.controllers) former_maps.erase(each.name);
   }
-  amendments = amend(ask_for_amendments(before, Asking::all_hosts), before);
+  const std::vector<Amendment> known = known_amendments(before, options.stopped);
+  amendments = amend(known, before);
   rollout = std::make_unique<Rollout>(before);
   running = rollout->running(base, stopped_by);
   for (const auto& [name, amendment] : amendments)
     amendment.lay_over(running.placements.at(name), before);
+  amend_removed(known, before, running.placements);
+  if (recovery && !recovery->is_a_hosts) running.seats_unchecked = true;
   // The archive may have been put back, or an earlier release may have written to it.
-  running.level = newest.level =
-      std::max(newest.level, level_of_hosts(rollout->status()).value_or(newest.level));
+  if (const auto level = level_of_hosts(rollout->status()); level > newest.level) {
+    running.level = newest.level = *level;
+    is_lowered = newest.number > 0;
+  }
   running.former_maps = std::move(former_maps);
   require_places(places, running, local);
   rollout->require_agreement(newest);
 }
 
 void Proposal::plan_change() {
-  recall_removed(before, rollout->holdings(), after, running);
+  for (const auto& [host, held] : rollout->holdings())
+    note_remains(before.hosts[host].name, held.unseated, running);
+  // Once a deploy has seen the hosts, the revision has all that their disks could tell.
+  const bool knows_all = !newest.description.empty() && !newest.seats_unchecked;
+  for (const std::string& name : knows_all ? std::vector<std::string>() : rollout->absent()) {
+    const plant::Host& host = before.hosts[before.host_index(name)];
+    note_remains(name, runs_on_disk(before, data_folder_in_use(before, host)), running);
+  }
+  recall_removed(after, running);
+  wanted.remains = running.remains;
   Cabinets cabinets{running.former_maps, options.new_places,
                     halted_in(before, rollout->settled_status()), options.rebalance};
   if (!options.stopped && !options.rebalance && !options.new_places)
@@ -282,7 +337,7 @@ void Proposal::plan_change() {
     change.relinked = relink(before, running, after, wanted, silent);
   }
   wanted.accepts_loss = options.accept_loss;
-  wanted.seats_unchecked = running.seats_unchecked && !options.accept_loss;
+  wanted.seats_unchecked = running.seats_unchecked;
   if (!rebalancing.moves.empty())
     carry_out(rebalancing.moves, change.placements, moved_.emplace(after));
 }

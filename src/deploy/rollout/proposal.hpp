@@ -9,6 +9,7 @@
 #include "deploy/plan/preview.hpp"
 #include "deploy/plan/rebalance.hpp"
 #include "deploy/rollout/options.hpp"
+#include "deploy/rollout/recovery.hpp"
 #include "deploy/rollout/rollout.hpp"
 
 namespace vplc::deploy {
@@ -31,8 +32,13 @@ struct Proposal {
   const Options options;
   const OwnDescription own;
   const std::unique_ptr<Archive> archive;
-  /// As the archive has it, but with the level that the hosts know of, if that is higher.
+  /// The archive's, unless `is_lowered` or `recovery` says otherwise. It has the level that the
+  /// hosts know of, if that is higher.
   Revision newest;
+  /// The hosts pass over the archive's newest, so `newest` has what they run. See in_force.hpp.
+  bool is_lowered = false;
+  /// Only for a deploy, and only while no host answers.
+  std::optional<Recovery> recovery;
   Maps places;
 
   /// By controller, those that `before` and `running` include.
@@ -53,6 +59,7 @@ struct Proposal {
   Rebalancing rebalancing;
 
  private:
+  void find_newest(bool may_recover);
   void find_what_runs();
   void plan_change();
 

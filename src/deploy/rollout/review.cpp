@@ -165,6 +165,7 @@ bool review(Proposal& proposal) {
   Preview shown = preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt);
   const std::string active_step = review_steps(*proposal.rollout, shown);
   std::string text = change.text + shown.text + describe_new_meanings(proposal);
+  if (proposal.recovery) text.insert(0, proposal.recovery->text());
   if (wanted.rules != running.rules)
     text += fmt::format("> The plant goes by the rules of {} from now on\n", name_of(wanted.rules));
   if (wanted.rules != running.rules || wanted.description != running.description)

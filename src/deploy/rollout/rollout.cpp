@@ -223,6 +223,7 @@ Revision Rollout::running(const Revision& newest,
   running.reseated_in = newest.reseated_in;
   running.left_in_epoch = newest.left_in_epoch;
   running.moves = newest.moves;
+  running.remains = newest.remains;
   running.take_folders(newest);
   running.given_up = newest.given_up;
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {

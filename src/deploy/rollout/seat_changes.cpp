@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "deploy/heal/inquiry.hpp"
+#include "deploy/plan/objections.hpp"
 #include "deploy/plan/seating.hpp"
 #include "deploy/revision/layout.hpp"
 #include "os/clock.hpp"
@@ -36,6 +38,18 @@ std::string describe(const Unmoved& unmoved) {
                          : "");
 }
 
+/// While seats moved, a controller may have been started or lost. `plant` has the seats of now.
+void require_still_safe(const Proposal& proposal, const plant::Plant& plant,
+                        const client::PlantStatus& status) {
+  Reshaping rest = proposal.change;
+  rest.reseated.clear();
+  const std::vector<std::string> objections = objections_to(rest, plant, proposal.after, status);
+  if (objections.empty()) return;
+  throw std::runtime_error(
+      fmt::format("seats have moved, but the rest of the change was not recorded:\n  {}",
+                  fmt::join(objections, "\n  ")));
+}
+
 constexpr std::string_view kWhatItTakes =
     "A host leaves once the others have the same revision, and the disks of two of them have all "
     "writes. See `vplc status`";
@@ -43,23 +57,26 @@ constexpr std::string_view kWhatItTakes =
 }  // namespace
 
 Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
-                     const std::function<std::uint64_t(Revision)>& record) {
+                     const std::function<const Revision&(Revision)>& record) {
   SeatChanges changes(proposal.before, status, proposal.running.placements,
                       proposal.wanted.placements);
   std::optional<plant::Plant> on_the_way;
   const auto give_to_hosts = [&](const SeatChanges::Placements& placements) {
+    // Healing goes on meanwhile, and a revision with other seats would undo it.
+    if (on_the_way) require_no_news(*on_the_way, proposal.amendments, placements);
     Revision step = proposal.running;
     step.placements = placements;
     if (!on_the_way) on_the_way = proposal.before;
-    put_all(placements, *on_the_way);
-    const std::uint64_t number = record(std::move(step));
-    Rollout(*on_the_way, *proposal.rollout).announce(number);
+    const Revision& recorded = record(std::move(step));
+    put_all(recorded.placements, *on_the_way);
+    Rollout(*on_the_way, *proposal.rollout).announce(recorded.number);
   };
   Duration patience = kPatience;
   for (const plant::Controller& each : proposal.before.controllers)
     patience = std::max(patience, each.period * kPatientPeriods);
 
   client::PlantStatus seen = status;
+  bool has_waited = false;
   Instant give_up = os::now() + patience;
   for (;;) {
     if (changes.advance(on_the_way ? *on_the_way : proposal.before, seen)) {
@@ -67,6 +84,7 @@ Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
       give_up = os::now() + patience;
     }
     if (changes.awaited().empty() || os::now() > give_up) break;
+    has_waited = true;
     std::this_thread::sleep_for(kLookEvery);
     client::PlantStatus next =
         client::Client(on_the_way ? *on_the_way : proposal.before, plant::Access::operate)
@@ -88,6 +106,11 @@ Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
   }
   changes.finish(proposal.wanted.placements);
   put_all(proposal.wanted.placements, proposal.after);
+  const plant::Plant& now = on_the_way ? *on_the_way : proposal.before;
+  if (has_waited) {
+    require_no_news(now, proposal.amendments, proposal.wanted.placements);
+    require_still_safe(proposal, now, Rollout(now, *proposal.rollout).settled_status());
+  }
   return unmoved;
 }
 

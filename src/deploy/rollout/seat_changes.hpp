@@ -9,10 +9,10 @@ namespace vplc::deploy {
 using Unmoved = std::map<std::string, std::vector<std::string>>;
 
 /// Has `record` store each layout on the way as a revision of the running description, and return
-/// its number. Then it gives the wanted revision and its plant the seats that follow. Throws if a
+/// that. Then it gives the wanted revision and its plant the seats that follow. Throws if a
 /// host that the deploy removes is still a member.
 Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
-                     const std::function<std::uint64_t(Revision)>& record);
+                     const std::function<const Revision&(Revision)>& record);
 
 /// Throws unless there are none.
 void require_all_moved(const Unmoved& unmoved);

@@ -51,11 +51,21 @@ void sign_all(Archive& archive, const Revision& newest, bool differs, bool dry_r
   if (differs)
     throw std::runtime_error("nothing was signed, since the files differ from the newest revision");
   for (std::uint64_t number = archive.oldest(); number > 0 && number <= newest.number; ++number) {
+    if (!archive.has(number)) continue;
     const Revision revision = number == newest.number ? newest : archive.get(number);
     if (!dry_run) archive.sign(revision);
     fmt::print("{} revision {}, by {} at {}\n", dry_run ? "Would sign" : "Signed", number,
                revision.user, revision.time);
   }
+}
+
+void require_nothing_undone(const Proposal& proposal) try {
+  require_nothing_undone(proposal.past(), proposal.wanted, proposal.options.overwrite);
+} catch (const std::runtime_error&) {
+  // The refusal advises a pull, which reads the archive.
+  if (proposal.recovery && !proposal.options.dry_run)
+    proposal.recovery->put_back(*proposal.archive);
+  throw;
 }
 
 /// Carries out a proposal that has passed its review.
@@ -74,6 +84,7 @@ class Transaction {
 
   Result run() try {
     rollout_.require_shared_folder(outcome_.revision, changes_);
+    if (proposal_.recovery) proposal_.recovery->put_back(archive_);
     proposal_.running.origin = proposal_.wanted.origin = origin_of(local_);
     ship_code();
     const client::PlantStatus earlier = rollout_.settled_status();
@@ -142,8 +153,8 @@ class Transaction {
     Revision& running = proposal_.running;
     if (changes_) running.rollback_goal = proposal_.rollback_goal;
     // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
-    const bool needs_revision =
-        proposal_.runs_unrecorded() || (!options_.rollback && base_lacks_code_);
+    const bool needs_revision = proposal_.runs_unrecorded() || proposal_.is_lowered ||
+                                (!options_.rollback && base_lacks_code_);
     if (needs_revision && !running.controllers.empty()) {
       record(running);
       if (proposal_.newest.description.empty())
@@ -242,14 +253,16 @@ class Transaction {
     carry_out(proposal_.rebalancing.moves, proposal_.wanted.placements, proposal_.after);
     require_no_news(proposal_.before, proposal_.amendments, proposal_.wanted.placements);
     if (proposal_.change.changes_seats_live && !options_.stopped) {
-      outcome_.unmoved = change_seats(proposal_, status, [&](Revision step) {
+      outcome_.unmoved = change_seats(proposal_, status, [&](Revision step) -> const Revision& {
         record(std::move(step));
-        return outcome_.revision;
+        return last_recorded_;
       });
     }
     annotate_wanted(status);
     record_wanted();
-    if (!proposal_.places.empty()) forget_places(local_);
+    if (!proposal_.places.empty() || proposal_.recovery) forget_places(local_);
+    std::error_code read_only;
+    if (proposal_.recovery) std::filesystem::remove(backup_copy_beside(local_.file), read_only);
     shipment_.discard_the_rest();
     roll_out();
     count_changed(status);
@@ -506,6 +519,7 @@ Revision record_after(const Revision& newest, Revision revision, Archive& archiv
   revision.number = newest.number + 1;
   name_holds(newest, revision);
   if (newest.number > 0) revision.level = std::max(revision.level, newest.level);
+  revision.rebuilt_in = newest.rebuilt_in;
   revision.id = fmt::format("{:08x}", std::random_device()());
   revision.ancestors = ancestors_after(newest);
   revision.user = user.empty() ? client::login_name() : user;
@@ -528,8 +542,7 @@ Result run_deploy(const Options& options) {
   static Transaction* volatile kept_transaction = nullptr;
   kept = new Proposal(options);
   Proposal& proposal = *kept;
-  if (!options.rollback && !options.sign)
-    require_nothing_undone(proposal.past(), proposal.wanted, options.overwrite);
+  if (!options.rollback && !options.sign) require_nothing_undone(proposal);
   const bool changes = review(proposal);
   if (options.sign) sign_all(*proposal.archive, proposal.newest, changes, options.dry_run);
   if (!options.dry_run) {

@@ -355,8 +355,11 @@ void Starter::judge_absence(SeatIndex newest, bool seems_clean) {
 }
 
 bool Starter::has_consent(SeatIndex newest) const {
-  return restarts_unasked(context_) &&
-         census_[newest].disk.revision >= context_.spec.past.restarts_since;
+  // A state with a higher number than the plant's is of another line, which tells nothing.
+  const std::uint64_t ran = census_[newest].disk.revision;
+  const std::uint64_t since = context_.spec.past.restarts_since;
+  return restarts_unasked(context_) && ran >= since &&
+         (since == 0 || ran <= context_.editions.newest().provenance.revision);
 }
 
 bool Starter::rules_out_lone_run(SeatIndex newest) const {

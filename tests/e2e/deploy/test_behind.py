@@ -29,6 +29,16 @@ class AlarmCase(test_reshape.ReshapeCase):
         for process in self.servers.values():
             self.assertEqual(process.wait(), 0)
 
+    def deploy_with_no_copy(self, *options):
+        """As on a machine that has no copy of a revision, and so begins another line of them."""
+        shutil.rmtree(self.folder / "cache", ignore_errors=True)
+        folders = [self.folder / "data" / name for name in self.hosts]
+        away = {each: each.rename(self.folder / f"away-{each.name}") for each in folders}
+        said = self.deploy("--stopped", *options)
+        for folder, moved in away.items():
+            moved.rename(folder)
+        return said
+
     def start_hosts(self, *options):
         self.servers = {name: self.start("host", self.plant, name, *options) for name in self.hosts}
 
@@ -136,7 +146,7 @@ class FolderTest(AlarmCase):
         self.stop_hosts()
         shutil.rmtree(self.folder / "revisions")
         (self.folder / "counter.st").write_text(GOOD.replace("Run :", "Fresh, Run :", 1))
-        self.assertIn("Revision 1 is in effect", self.deploy("--stopped"))
+        self.assertIn("Revision 1 is in effect", self.deploy_with_no_copy())
         self.start_hosts()
         self.wait_until_whole()
         self.assertEqual(self.read("steady", "Fresh"), 0)

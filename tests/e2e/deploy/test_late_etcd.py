@@ -55,7 +55,7 @@ class LateEtcdTest(AlarmEtcdCase):
         self.lines["steady"]["hosts"] = ["c", "d"]
         for step in range(3):
             self.heading += f"# Edit {step}\n"
-            self.deploy("--stopped", *options)
+            self.deploy_with_no_copy(*options)
         self.start_hosts()
         for host in self.hosts:
             self.wait_for_alarm(host, "does not follow from those that it ran")
@@ -71,7 +71,7 @@ class LateEtcdTest(AlarmEtcdCase):
         self.kill_etcd()
         shutil.rmtree(self.folder / "etcd0")
         self.start_etcd()
-        self.deploy("--stopped")
+        self.deploy_with_no_copy()
         self.start_hosts()
         self.wait_until_whole()
         self.lines["added"] = {"port": 2}

@@ -70,7 +70,7 @@ class FolderTest(VersionCase):
     def begin_another_line(self):
         self.archive.rename(self.backup)
         self.edit(3)
-        self.deploy("--stopped")
+        self.deploy_with_no_copy()
 
     def test_a_revision_of_a_replaced_line_does_not_run_when_it_is_put_back(self):
         self.begin_another_line()
@@ -217,9 +217,7 @@ class MissedDeployTest(VersionCase):
         self.stop_plant()
         shutil.rmtree(self.folder / "revisions")
         self.lines["added"]["hosts"] = ["c"]
-        away = (self.folder / "data").rename(self.folder / "away")  # On other machines.
-        self.deploy("--stopped")
-        away.rename(self.folder / "data")
+        self.deploy_with_no_copy()
         self.start("field", self.plant, "field")
         self.start("host", self.plant, "b")
         self.wait_for(lambda: self.status()["hosts"]["b"]["up"], "b")

@@ -106,7 +106,14 @@ class LateEtcdTest(StoppedCase):
         self.kill_etcd()
         shutil.rmtree(self.folder / "etcd0")
         (self.etcd,) = self.start_etcd()
+        # The deploy finds no copy to go on from, but leaves its revision in the data folders.
+        shutil.rmtree(self.folder / "cache")
+        copies = {file: file.read_bytes() for file in self.folder.glob("data/*/revisions/*.json")}
+        for file in copies:
+            file.unlink()
         self.assertEqual(self.deploy_stopped().returncode, 0)
+        for file, stored in copies.items():
+            file.write_bytes(stored)
         self.start_with_no_etcd()
         self.wait_for(lambda: self.log().count("so it needs etcd") == 3, "all to wait")
         self.start_etcd()

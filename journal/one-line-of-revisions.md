@@ -1,0 +1,37 @@
+# A plant has one line of revisions
+
+## The problem
+
+After lost revisions, a new name or a rebuild, 0.8.0 numbered revisions from 1 again, and copied four fields of each placement from a host's copy. States, amendments, holds, hosts and commands went on comparing numbers. Model testers showed 17 bugs from that, five of which lost confirmed writes. In their random runs, 22 of 36 with lost revisions came to their end, against 68 of 68 without.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Copy more fields from the host's revision | Each later field would be forgotten again, and the numbers would still repeat |
+| Name revisions by identity in states and amendments | The ledger has four bytes for it, and its layout is frozen |
+| Jump to a number that no old line can have, such as the time | Ancestors are found by their distance, and hosts of 0.8.0 fetch the number before the newest |
+| Hosts put their revision back by themselves | Nobody could then delete a revision on purpose, and a server from before a rebuild could win a race for the empty archive |
+| **The deploy goes on from the latest copy that its machine has** | Chosen |
+
+None of the first four was built.
+
+## The rule
+
+1. With no host up, a deploy builds on the whole of the latest copy, keeps its rules, and always records a revision. Without that revision, an outdated copy with no changes would exit with 0 while the hosts kept another.
+2. A rebuild takes the numbers, level, rules, holds and places, but not the seats. The first design took all. But `vplc setup --new` starts the hosts from files before the deploy, so their first states lie on the description's seats.
+3. A deploy that finds no copy still begins another line. So hosts guard more: foundings, moves, stand-ins, the level and the rules.
+4. Between two lines the later time decides, for hosts and for commands. A host gives the head of its revision with its holdings for that.
+5. A revision that lowers the level counts only for its holds. A mark that old commands would carry over was considered, in a map that they copy unread. Reading back through the archive needs no such trick, and costs nothing once the plant has committed.
+
+## What went wrong on the way
+
+- The check for healing after a move first compared amendments with the seats as planned. The recorded step had another `seated_in`, so none matched, and the tester's script still lost its write. It now goes by the recorded placements.
+- The cache could outrank a host's copy with the very revision that the host had refused. It now counts only if it descends from that copy.
+
+## Costs
+
+- Revisions have two new keys, `rebuilt_in` and `remains`, and holdings one, `head`, of at most 1.3 KB. Release 0.8.0 skips them.
+- A deploy decodes each revision once more. Before a commit it reads up to eight earlier deploys.
+- A backup with etcd has its newest revision twice.
+- A grown plant that is recovered at a desk with no copy is refused by its hosts, where it used to start, sometimes from an old state.
