@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "st/drives.hpp"
 #include "st/halt_mark.hpp"
 #include "st/input_differences.hpp"
 #include "st/links.hpp"
@@ -283,6 +284,7 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
     });
   }
   carry_events(from, to, plan);
+  stop_left_drives(from, to, plan);
   if (from.links() == nullptr) return plan;
   end_links(*from.links(), to, plan);
   if (to.links() != nullptr) carry_links(*from.links(), *to.links(), plan);

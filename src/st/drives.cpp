@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "st/carry_plan.hpp"
 #include "st/check/module.hpp"
 #include "st/library/motion.hpp"
 #include "st/links.hpp"
@@ -76,6 +77,15 @@ std::optional<std::uint32_t> link_state_of(const Program& program, const PlacedA
   return std::nullopt;
 }
 
+bool has_variable_at(const Program& program, std::uint32_t offset) {
+  const auto holds = [&](Region place) { return place.offset <= offset && offset < place.end(); };
+  return std::ranges::any_of(program.twins(),
+                             [&](const Twin& twin) {
+                               return holds({twin.address, twin.member.size});
+                             }) ||
+         std::ranges::any_of(program.tags(), holds, &Tag::region);
+}
+
 }  // namespace
 
 bool is_axis(const Type& type) {
@@ -110,6 +120,27 @@ std::vector<WiredAxis> wired_axes(const Program& program) {
                     link_state_of(program, axis, *position)});
   }
   return axes;
+}
+
+void stop_left_drives(const Program& from, const Program& to, CarryPlan& plan) {
+  for (const WiredAxis& axis : wired_axes(from)) {
+    if (!axis.control_word) continue;
+    const bool is_sent = *axis.control_word < to.outputs().size;
+    const std::uint32_t at = to.outputs().offset + *axis.control_word;
+    if (is_sent && has_variable_at(to, at)) continue;
+    // A recording of the rules of 0.8 must replay as it ran.
+    if (!is_sent || !axis.members.is_interrupted) {
+      plan.warn(
+          fmt::format("the drive of {} gets a control word of 0, on which it coasts: switch its "
+                      "power off first",
+                      axis.name));
+      continue;
+    }
+    plan.convert({}, {at, 1}, [](ByteView /*old*/, ByteSpan word) {
+      word[0] = kQuickStop;
+      return true;
+    });
+  }
 }
 
 std::vector<std::string> rewired_axes(const Program& from, const Program& to) {

@@ -11,6 +11,9 @@ namespace vplc::st {
 inline constexpr std::array kMembersThatNameADrive{"Position", "ControlWord", "TargetPosition",
                                                    "TargetVelocity"};
 
+/// The low byte of the control word that asks a drive for a quick stop.
+inline constexpr std::uint8_t kQuickStop = 0x02;
+
 /// Whether it is the motion library's AXIS_REF, or an alias of that.
 bool is_axis(const Type& type);
 /// Whether it is one, or has one among its members or elements.
@@ -36,6 +39,10 @@ struct WiredAxis {
 };
 
 std::vector<WiredAxis> wired_axes(const Program& program);
+
+/// Adds what makes a drive whose control word no variable has any longer make a quick stop. With a
+/// word of 0 it would coast.
+void stop_left_drives(const Program& from, const Program& to, CarryPlan& plan);
 
 /// The axes that stop in a change between these programs, since they may get another drive.
 std::vector<std::string> rewired_axes(const Program& from, const Program& to);

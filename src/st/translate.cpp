@@ -10,6 +10,7 @@
 #include "st/front/folders.hpp"
 #include "st/front/stand_ins.hpp"
 #include "st/front/text/parser.hpp"
+#include "st/front/text/unsupported.hpp"
 #include "st/image/kept_addresses.hpp"
 #include "st/image/lasting_in_outs.hpp"
 #include "st/image/late_sources.hpp"
@@ -81,13 +82,15 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
     if (file + 1 == sources.size()) {
       // In a survey, code that could not be read may use any other.
       const Findings* const findings = diagnostics.findings();
-      if (unused == Unused::dropped && is_new && options.program_name.empty() &&
+      const bool may_drop = options.dialect.rules >= Level::k0_9 ||
+                            (is_new && !user.type_names.contains(kOfUnknownLibrary));
+      if (unused == Unused::dropped && may_drop && options.program_name.empty() &&
           (findings == nullptr || !findings->has_errors()))
         drop_unreached(user, tools, diagnostics);
       motion = motion_library(user, options.dialect, tools);
       // They may use the standard blocks, which come by what the sources mention.
       if (is_new && !logix::is_export(sources[0].text))
-        sources[file].text = vendor_library(user, diagnostics);
+        sources[file].text = vendor_library(user, options.dialect.rules, diagnostics);
       sources[file].text +=
           standard_blocks(sources, needs.kinds, std::ranges::count(tools, Tool::openplc) > 0) +
           motion;

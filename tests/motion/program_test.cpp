@@ -3,6 +3,7 @@
 #include "listing/listing.hpp"
 #include "motion/rig.hpp"
 #include "plant/description/safe_drives.hpp"
+#include "st/carry_plan.hpp"
 #include "st/drives.hpp"
 #include "st/translate.hpp"
 
@@ -176,6 +177,63 @@ TEST(Change, ThatGivesAnAxisAnotherDriveMovesNeither) {
   EXPECT_EQ(rig.get("", "A.ErrorID B.ErrorID"), "mcErrorSettings mcErrorSettings");
   EXPECT_EQ(rig["A.Drive.Position"], 0);
   EXPECT_NEAR(rig["B.Drive.Position"], 3000, 1);
+}
+
+TEST(Change, ThatMovesAnAxisGivesItsOldDriveAQuickStop) {
+  const auto wired_at = [](int at) {
+    return compile_text(
+        program_of("A : AXIS_REF; Power : MC_Power;", "Power(Axis := A, Enable := TRUE);") +
+        fmt::format("VAR_CONFIG {0}ControlWord AT %QW{1} : WORD; {0}StatusWord AT %IW{1} : WORD; "
+                    "{0}TargetPosition AT %QD{2} : DINT; {0}Position AT %ID{2} : DINT; END_VAR\n",
+                    "Main.A.Drive.", at, at + 4));
+  };
+  Rig rig(wired_at(0), {8, 8});
+  rig.scan(10);
+  rig.change_to(wired_at(8));
+  rig.scan(2);
+  EXPECT_EQ(rig.image()[wired_at(8)->outputs().offset], st::kQuickStop);
+  // No output lies beyond the program's last.
+  EXPECT_THAT(st::plan_online_change(*wired_at(8), *wired_at(0)).risks(),
+              testing::Contains(HasSubstr("the drive of A gets a control word of 0")));
+}
+
+TEST(Change, ThatRemovesABlockEndsItsHoldItsJogAndItsProbe) {
+  const auto named = [](const char* suffix) {
+    return compile_text(fmt::format(R"(PROGRAM Main
+      VAR
+        X, Y : AXIS_REF_VIRTUAL := (Acceleration := 1.0E4, Deceleration := 1.0E4);
+        D : AXIS_REF; Trigger : MC_TRIGGER_REF := (InDrive := TRUE);
+        PowerX, PowerY : MC_Power; Other : MC_Stop; Go : BOOL;
+        Hold{0} : MC_Stop; Jog{0} : MC_Jog; Probe{0} : MC_TouchProbe;
+      END_VAR
+      PowerX(Axis := X, Enable := TRUE); PowerY(Axis := Y, Enable := TRUE);
+      Hold{0}(Axis := X, Execute := Go); Other(Axis := X);
+      Jog{0}(Axis := Y, JogForward := Go, Velocity := 10.0);
+      Probe{0}(Axis := D, TriggerInput := Trigger, Execute := Go);
+      END_PROGRAM
+      VAR_CONFIG
+        Main.D.Drive.Position AT %ID4 : DINT; Main.D.Drive.ProbeFunction AT %QW8 : WORD;
+        Main.D.Drive.ProbeStatus AT %IW8 : WORD; Main.D.Drive.ProbeRising AT %ID12 : DINT;
+      END_VAR)",
+                                    suffix));
+  };
+  Rig rig(named(""), {16});
+  rig.until("X.Powered");
+  rig.set("", "Go=1 Other.Execute=1");
+  rig.scan(20);
+  rig.change_to(named(""));
+  rig.scan(20);
+  EXPECT_EQ(rig.get("", "X.State Y.SetVelocity Probe.Busy"), "mcStopping 10.0 1");
+  rig.set("", "Go=0");
+  rig.change_to(named("2"));
+  rig.scan(20);
+  EXPECT_EQ(rig.get("", "X.State Y.SetVelocity"), "mcStopping 0.0");
+  rig.set("", "Other.Execute=0");
+  rig.scan();
+  EXPECT_EQ(rig.get("X.", "State"), "mcStandstill");
+  rig.set("", "Go=1");
+  rig.scan();
+  EXPECT_EQ(rig.get("Probe2.", "Busy Error"), "1 0");
 }
 
 TEST(Change, ARestartKeepsNoOutcomeOfARetainedBlock) {

@@ -1,5 +1,6 @@
 // The names and rules of TwinCAT and CODESYS.
 #include "motion/rig.hpp"
+#include "st/translate.hpp"
 
 namespace vplc::motion {
 namespace {
@@ -74,6 +75,11 @@ TEST(TwinCat, AStopHoldsThoughItsExecuteBouncesWhileItBrakes) {
   rig.until("Stop.Done");
   rig.execute("Turn");
   EXPECT_EQ(rig.get("", "Stop.Done Turn.Error X.State"), "1 1 mcStopping");
+}
+
+TEST(TwinCat, IsListedAsUnconfirmed) {
+  EXPECT_THAT(st::translate({{"main.st", kTwinCat}}, {}).meanings.unconfirmed,
+              testing::Contains(HasSubstr("this tool's motion")));
 }
 
 TEST(TwinCat, JogsByItsMode) {

@@ -61,6 +61,14 @@ TEST_F(Enip, InputsGoToAGroupOnlyIfThatIsStatedAndTheOriginatorMoves) {
   expect_refusal(text(kFromEds + "multicast = true", "", "originator = 'host'\n"), "that moves");
 }
 
+TEST_F(Enip, AnEdsFileMayBeInUtf8OrInLatin1) {
+  const auto expected = connection(text(kFromEds + "parameters.Filter = 3"));
+  for (const char* name : {"Verz\xC3\xB6gerung", "Verz\xF6gerung"}) {
+    edit_sheet("Filter", name);
+    EXPECT_EQ(connection(text(kFromEds + "parameters.'Verz\xC3\xB6gerung' = 3")), expected);
+  }
+}
+
 TEST_F(Enip, AnEdsFileGivesSizesKeyAndConfiguration) {
   const IoMap io = described(text(kFromEds + "parameters = {'Input size' = 6, Param7 = -2.0}"))
                        .controllers[0]

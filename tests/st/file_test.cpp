@@ -161,6 +161,7 @@ TEST_F(Files, AMistakeInATableNamesItsLine) {
             "you mean 'Level'?"},
            {"Go,go\n", "two columns"},
            {"Go,Count\n1,1\n1,\n", "in.csv:3: Count has no value"},
+           {"Count\n1\n\n2\n", "in.csv:3: Count has no value"},
            {"Count\n1\n40000\n", "in.csv:3: Count: 40000 is outside"},
            {"Level\n\"1,5\"\n", "ambiguous"},
            {"Go;Level\n1;1.250\n", "ambiguous between semicolons"},

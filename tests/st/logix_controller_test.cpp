@@ -252,6 +252,29 @@ TEST(LogixFaults, CodeCanRaiseItsOwn) {
   EXPECT_THAT(machine.scan(), HasSubstr("SSV"));
 }
 
+TEST(LogixFaults, AJumpToTheFaultRoutineWithACodeRaisesIt) {
+  const std::string routines = ladder({"XIC(Go)JSR(Own,1,999)"}) + ladder({"ADD(x,1,x)"}, "Own");
+  Machine machine(
+      with(handled(routines), "<Program Name='P'", "<Program FaultRoutineName='Own' Name='P'"));
+  machine.set("Clears", "TRUE");
+  EXPECT_EQ(machine.trace("Go", "FALSE TRUE", "Code"), "0 999");
+  EXPECT_EQ(machine.get_all("Kind x"), "4 1");
+  machine.set("Clears", "FALSE");
+  EXPECT_THAT(machine.scan(), HasSubstr("JSR(Own,1,999)"));
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("raises a major fault"));
+}
+
+TEST(LogixNames, AnAddOnMayHaveThatOfAStandardFunction) {
+  for (const char* name : {"Max", "Min", "Sel"}) {
+    Machine machine(Project{.tags = tags(fmt::format("a:{}", name)),
+                            .routines = ladder({fmt::format("{}(a,1)", name)}),
+                            .add_ons = with(kPick, "Pick", name)}
+                        .text());
+    EXPECT_EQ(machine.scan(), "");
+    EXPECT_EQ(machine.get("a.Own[1]"), "1");
+  }
+}
+
 TEST(LogixSystem, TellsOfTasksModulesAndTheFaultLog) {
   const auto module = [](std::string_view name, std::string_view more) {
     return fmt::format(
@@ -458,6 +481,42 @@ TEST(LogixSheets, ALoopTakesTheLastScansValueWhereItIsMarked) {
   const Project backwards{tags("x:DINT"),
                           drawn(sheet({"ORef Operand='x'", "ORef Operand='x'"}, "0>1"))};
   EXPECT_THAT(errors_of(backwards.text()), HasSubstr("a wire from the element ORef"));
+}
+
+TEST(LogixSheets, ABlockMayFeedItselfWithNoMark) {
+  Machine machine(Project{tags("Step:REAL") + shown("sum", "FBD_MATH", kMath),
+                          drawn(sheet({"Block Type='ADD' Operand='sum'", "IRef Operand='Step'"},
+                                      "1>0.SourceA 0.Dest>0.SourceB"))}
+                      .text());
+  EXPECT_EQ(machine.trace("Step", "2 3 4", "sum.Dest"), "2.0 5.0 9.0");
+}
+
+TEST(LogixSheets, ThePrescanLeavesOutABlockWhoseSubscriptIsOutOfRange) {
+  const std::string each =
+      drawn(sheet({"Block Type='TONR' Operand='t[i]'", "IRef Operand='1'"}, "1>0.TimerEnable"));
+  Machine machine(Project{tags("t:FBD_TIMER:3") + saved("i", "DINT", "3"),
+                          ladder({"FOR(Each,i,0,2,1)"}) + with(each, "'Main'", "'Each'")}
+                      .text());
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("t[2].EN"), "TRUE");
+}
+
+// 1756-RM003N, CTUD, page 151: the instruction's first run.
+TEST(LogixSheets, ABlockThatADeployAddsSeesNoEdgeInItsFirstRun) {
+  Machine before(Project{tags("Eye:BOOL"), ladder({"NOP()"})}.text());
+  before.set("Eye", "TRUE");
+  before.scan();
+  Machine after(
+      Project{tags("Eye:BOOL up,down:FBD_ONESHOT n:FBD_COUNTER"),
+              drawn(sheet({"IRef Operand='Eye'", "Block Type='OSRI' Operand='up'",
+                           "Block Type='CTUD' Operand='n'", "Block Type='OSFI' Operand='down'"},
+                          "0>1.InputBit 0>2.CUEnable"))}
+          .text());
+  plan_online_change(before.program(), after.program())
+      .apply(before.image(), after.image(), nullptr);
+  after.scan();
+  EXPECT_EQ(after.get_all("up.OutputBit down.OutputBit n.ACC"), "FALSE FALSE 0");
+  EXPECT_EQ(after.trace("Eye", "FALSE TRUE", "n.ACC"), "0 1");
 }
 
 TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {
@@ -672,6 +731,34 @@ TEST(LogixParts, TagsStateTheModulesThatAnExportOnlyNames) {
   EXPECT_THAT(errors_of(text, options), HasSubstr("state it after the address"));
   EXPECT_THAT(errors_of(text), AllOf(HasSubstr("the module's tag Rack:1:I"),
                                      Not(HasSubstr("the module's tag Rack:9:I"))));
+}
+
+TEST(LogixParts, ACopyUsesEveryInputThatItCovers) {
+  const auto unwired = [](const std::string& rung) {
+    const Project project{
+        .tags = tags("Own:INT:8 Both,n:DINT") + tags("Far:INT:4", "Tag", "TagType='Consumed'"),
+        .routines = ladder({rung})};
+    const auto program =
+        compile_text(project.text(), {.dialect = {.wired_tags = {{"Far[0]", "%IW0"}}}});
+    return fmt::to_string(fmt::join(program->unwired_inputs(), " "));
+  };
+  EXPECT_EQ(unwired("COP(Far[0],Own[0],1)"), "");
+  EXPECT_EQ(unwired("COP(Far[0],Own[0],3)"), "Far[1] Far[2]");
+  EXPECT_EQ(unwired("CPS(Far[0],Both,1)"), "Far[1]");
+  EXPECT_EQ(unwired("COP(Far[2],Own[0],n)"), "Far[2] Far[3]");
+}
+
+TEST(LogixParts, ACopyMayNotLeaveAStatedMember) {
+  const auto errors = [](const std::string& rung) {
+    return errors_of(part({tags("Weight:DINT Own:INT:4"), ladder({rung})}),
+                     {.dialect = {.wired_tags = {{"Scale:I.Low", "%IW0 : INT"},
+                                                 {"Scale:I.High", "%IW2 : INT"},
+                                                 {"Scale:I.Data[0]", "%IW4 : INT"},
+                                                 {"Scale:I.Data[1]", "%IW6 : INT"}}}});
+  };
+  EXPECT_THAT(errors("COP(Scale:I.Low,Weight,1)"), HasSubstr("what follows this member"));
+  EXPECT_THAT(errors("COP(Scale:I.Data[0],Own[0],3)"), HasSubstr("what follows this member"));
+  EXPECT_EQ(errors("COP(Scale:I.Data[0],Weight,1)"), "");
 }
 
 TEST(LogixParts, AStatedTagMayHaveTheTypeThatAnAddOnWants) {

@@ -260,5 +260,63 @@ TEST_F(Surveys, APathThatIsNotThereIsNoBlocker) {
               ThrowsMessage<InputError>(HasSubstr("gone")));
 }
 
+TEST_F(Surveys, NoNameOfTheProgramsOwnHidesAStandIns) {
+  save("lib.st",
+       "{stand_in 'Lib'}\nVAR_GLOBAL CONSTANT Top : INT := 3; END_VAR VAR_GLOBAL Count : INT; "
+       "END_VAR\nFUNCTION Scale : INT VAR_INPUT x : INT; END_VAR Scale := 10 * x; END_FUNCTION\n");
+  for (const std::string suffix : {"", "2"}) {
+    save("main.st",
+         fmt::format("FUNCTION_BLOCK B VAR Top{0}, Count{0} : INT := 9; Row : ARRAY[1..Lib.Top] OF "
+                     "INT; Text : STRING(Lib.Top); n : INT := Lib.Top; END_VAR\n"
+                     "METHOD Scale{0} : INT VAR_INPUT x : INT; END_VAR END_METHOD\n"
+                     "CASE n OF 1: n := 0; Lib.Top: Lib.Count := Lib.Scale(Lib.Top); END_CASE;\n"
+                     "END_FUNCTION_BLOCK\n",
+                     suffix) +
+             program_of("Own : B; q AT %QW0 : INT;", "Own(); q := Count + SIZEOF(Own.Row);"));
+    std::stringstream out;
+    run_offline(*compile({folder_.path()}, {}), {.scans = 1}, out);
+    EXPECT_EQ(out.str(), "cycle,q\n1,36\n") << suffix;
+  }
+}
+
+TEST_F(Surveys, AStandInDoesNotAnswerForAnotherLibrary) {
+  const std::string units =
+      "FUNCTION FLOOR : INT VAR_INPUT x : LREAL; END_VAR RETURN; END_FUNCTION\n"
+      "FUNCTION_BLOCK TON RETURN; END_FUNCTION_BLOCK\n";
+  for (const auto& [variables, body] :
+       {std::pair("x : LREAL;", "x := Tc2_Math.FLOOR(x);"), {"t : Tc2_Standard.TON;", "t();"}}) {
+    save("main.st", program_of(variables, body));
+    save("lib.st", "{stand_in 'Basics'}\n" + units);
+    EXPECT_THAT(refusal(), HasSubstr("another library's stand-in"));
+    save("lib.st", "{stand_in 'Tc2_Math'}\n{stand_in 'Tc2_Standard'}\n" + units);
+    EXPECT_EQ(refusal(), "");
+  }
+}
+
+TEST_F(Surveys, AnUnfinishedStandInIsRefusedWithAnyLineEnds) {
+  save("main.st", program_of("n : INT;", ""));
+  for (const char* end : {"\n", "\r\n", "\r"}) {
+    save("lib.st",
+         fmt::format("{{stand_in}}{0}{{unfinished}}{0}FUNCTION F : INT RETURN; END_FUNCTION", end));
+    EXPECT_THAT(refusal(), HasSubstr("lib.st:2"));
+  }
+}
+
+TEST_F(Surveys, AgreeWithARunOnALibrarysTypeThatNothingUses) {
+  const auto project = [](const char* variables) {
+    return "{tool 'twincat'}\nFUNCTION_BLOCK Spare VAR Dice : Tc2_System.DRAND; END_VAR "
+           "END_FUNCTION_BLOCK\n" +
+           program_of(variables, "") +
+           "\nCONFIGURATION C TASK T(INTERVAL := T#10ms); PROGRAM P WITH T : Main; "
+           "END_CONFIGURATION";
+  };
+  save("main.st", project("n : INT;"));
+  EXPECT_THAT(blockers(), IsEmpty());
+  EXPECT_EQ(refusal(), "");
+  EXPECT_THAT(refusal(Level::k0_8), HasSubstr("libraries are not supported"));
+  save("main.st", project("s : Spare;"));
+  EXPECT_THAT(refusal(), HasSubstr("libraries are not supported"));
+}
+
 }  // namespace
 }  // namespace vplc::st

@@ -66,6 +66,27 @@ TEST(VendorLibraries, GiveWayToAProjectsOwnNamesUnlessQualified) {
               HasSubstr("rename the project's FLOOR"));
 }
 
+TEST(VendorLibraries, AreHiddenByAMethodOnlyInItsOwnBlock) {
+  Machine machine(
+      "FUNCTION_BLOCK Lift VAR Own, Theirs : LREAL; END_VAR METHOD Floor : INT Floor := 7; "
+      "END_METHOD Own := Floor(); Theirs := Tc2_Math.FLOOR(2.5); END_FUNCTION_BLOCK " +
+      program_of("l : Lift; x : LREAL;", "l(); x := FLOOR(5.5);"));
+  machine.scan();
+  EXPECT_EQ(machine.get_all("l.Own l.Theirs x"), "7.0 2.0 5.0");
+}
+
+TEST(VendorLibraries, ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed) {
+  const auto copying = [](const std::string& call) {
+    return "TYPE Recipe : STRUCT Dwell : TIME; END_STRUCT END_TYPE " +
+           program_of("a, b : Recipe; Word_ : UDINT; Buffer : ARRAY[0..9] OF BYTE;", call);
+  };
+  EXPECT_THAT(errors_of(copying("MEMCPY(ADR(Word_), ADR(a), SIZEOF(a));")),
+              HasSubstr("runs past the end of 'Word_'"));
+  EXPECT_THAT(compile_text(copying("MEMMOVE(ADR(a), ADR(Buffer), 4);"))->warnings(),
+              ElementsAre(HasSubstr("8 bytes of nanoseconds")));
+  EXPECT_THAT(compile_text(copying("MEMCPY(ADR(b), ADR(a), SIZEOF(a));"))->warnings(), IsEmpty());
+}
+
 TEST(VendorLibraries, LeaveInstancesOfTheirNamesAlone) {
   Machine machine(
       "FUNCTION_BLOCK B VAR n : INT; END_VAR n := n + 1; END_FUNCTION_BLOCK "
@@ -254,6 +275,14 @@ TEST(Cfc, EachBoxAndOutputTakesItsTurn) {
   const std::string newer = text("<v n='IsFeedbackStart'>false</v>");
   EXPECT_THAT(errors_of(newer), HasSubstr("does not say in which order"));
   EXPECT_EQ(errors_of(newer, {.dialect = {.order = Order::by_file}}), "");
+  const auto stating = [&](const std::string& is_explicit) {
+    return std::string(newer).insert(newer.find("</POU>"),
+                                     "<ObjectProperties><o><v n='UseExplicitExecutionOrder'>" +
+                                         is_explicit + "</v></o></ObjectProperties>");
+  };
+  EXPECT_EQ(errors_of(stating("true")), "");
+  EXPECT_THAT(errors_of(stating("false"), {.dialect = {.order = Order::by_file}}),
+              HasSubstr("runs in the order of its wires"));
 }
 
 TEST(Cfc, AWireFromALaterBlockHasItsLastValue) {

@@ -10,19 +10,6 @@ namespace {
 
 constexpr std::string_view kEdsCopyEnds = "\n\"\"\"\n";
 
-/// The copy has a character for each byte of the file.
-std::string bytes_of(std::string_view utf8) {
-  std::string bytes;
-  for (const unsigned char each : utf8) {
-    if ((each & 0xC0) == 0x80) {
-      bytes.back() = static_cast<char>(bytes.back() << 6 | (each & 0x3F));
-    } else {
-      bytes += static_cast<char>(each);
-    }
-  }
-  return bytes;
-}
-
 struct Copy {
   std::string table;
   std::string content;
@@ -37,7 +24,7 @@ std::map<std::string, Copy> take_out(std::string& description) {
     const toml::table copy = parse_toml("eds_file", whole);
     const auto table = copy[copy.contains("gsdml_file") ? "gsdml_file" : "eds_file"][0];
     const std::string_view text = table["text"].value_or(std::string_view("\n"));
-    copies[table["name"].value_or("")] = {whole, bytes_of(text.substr(0, text.size() - 1))};
+    copies[table["name"].value_or("")] = {whole, bytes_of_copy(text.substr(0, text.size() - 1))};
     description.erase(at, whole.size());
   }
   return copies;

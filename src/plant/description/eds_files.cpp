@@ -12,6 +12,7 @@
 #include "plant/description/read_description.hpp"
 #include "plant/description/read_gsdml.hpp"
 #include "plant/description/toml_text.hpp"
+#include "st/syntax/unicode.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -150,12 +151,30 @@ std::string copy_for(const std::filesystem::path& file, std::string_view descrip
   return content;
 }
 
-EdsFiles read_eds_files(const Table& description) {
+std::string bytes_of_copy(std::string_view utf8) {
+  std::string bytes;
+  for (const unsigned char each : utf8) {
+    if ((each & 0xC0) == 0x80) {
+      bytes.back() = static_cast<char>(bytes.back() << 6 | (each & 0x3F));
+    } else {
+      bytes += static_cast<char>(each);
+    }
+  }
+  return bytes;
+}
+
+EdsFiles read_eds_files(const Table& description, Level rules) {
   EdsFiles files;
   for (const Value& each : description.list("eds_file")) {
     const Table table = each.table({"name", "text"});
     const Value name = table.require("name");
-    files.emplace(name.text(), read_sheet(name, table.require("text").text()));
+    std::string text = table.require("text").text();
+    // As in a program's strings, bytes that are valid UTF-8 are that, and others are Latin-1.
+    const bool is_of_bytes =
+        std::ranges::all_of(text, [](unsigned char byte) { return byte < 0xC4; });
+    if (rules >= Level::k0_9 && is_of_bytes && st::to_utf16(bytes_of_copy(text)))
+      text = bytes_of_copy(text);
+    files.emplace(name.text(), read_sheet(name, text));
   }
   return files;
 }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/level.hpp"
 #include "plant/description/table.hpp"
 #include "plant/eds/sheet.hpp"
 
@@ -16,6 +17,9 @@ void append_eds_files(const std::filesystem::path& file, std::string& text);
 /// By the name under which the description has it.
 using EdsFiles = std::map<std::string, eds::Sheet>;
 
-EdsFiles read_eds_files(const Table& description);
+EdsFiles read_eds_files(const Table& description, Level rules);
+
+/// A copy has a character for each byte of its file.
+std::string bytes_of_copy(std::string_view utf8);
 
 }  // namespace vplc::plant

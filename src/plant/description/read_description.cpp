@@ -121,7 +121,7 @@ class Reader {
         document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
                         "field", "controller", "link", "expose", "modbus_server", "mqtt",
                         "networks", "eds_file", "gsdml_file", "heal_after", "trust_disks"});
-    eds_files_ = read_eds_files(table);
+    eds_files_ = read_eds_files(table, plant_.rules);
     gsdml_files_ = read_gsdml_files(table);
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();

@@ -11,7 +11,6 @@ namespace {
 
 /// Of the low byte of a control word: fault reset, quick stop (on while 0) and enable voltage.
 constexpr std::uint8_t kCommandBits = 0x86;
-constexpr std::uint8_t kQuickStop = 0x02;
 /// Of the low byte of a status word. With none of them, a drive is "not ready to switch on".
 constexpr std::uint8_t kStateBits = 0x4F;
 
@@ -23,8 +22,8 @@ std::string check_safe_value(const st::WiredAxis& axis, const CouplerMap& couple
   if (!axis.control_word || !holds(coupler.outputs, axis.control_word)) return "";
   const std::uint32_t at = *axis.control_word - coupler.outputs.offset;
   Bytes safe = coupler.safe_outputs;
-  if ((safe[at] & kCommandBits) == kQuickStop) return "";
-  safe[at] = kQuickStop;
+  if ((safe[at] & kCommandBits) == st::kQuickStop) return "";
+  safe[at] = st::kQuickStop;
   while (safe.back() == 0) safe.pop_back();
   return fmt::format(
       "in a trip, the drive of {} would not make a quick stop. Give {} a safe control word of 2, "

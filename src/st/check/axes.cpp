@@ -177,6 +177,13 @@ void connect_axes(Module& module, Level rules, Duration period, Diagnostics& dia
                               "stops and slaves now brake in time for an axis's limits, and an "
                               "absolute cam counts the rise of its earlier cycles");
   }
+  if (const Variables& members = *axes.front().type->fields;
+      is_of_logix(axes.front()) || members.find("NcToPlc") != nullptr ||
+      members.find("nAxisState") != nullptr) {
+    diagnostics.note_unconfirmed(declaration_of(axes.front()),
+                                 "no controller has confirmed this tool's motion; test the cases "
+                                 "under \"Unconfirmed\" in docs/motion.md");
+  }
   std::map<std::string, Wires> wired;
   for (const auto& [place, located] : module.wires) {
     if (place.op != Op::member || place.operands[0].op != Op::member) continue;

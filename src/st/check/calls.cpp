@@ -2,6 +2,7 @@
 
 #include "base/suggest.hpp"
 #include "st/check/axes.hpp"
+#include "st/check/bytes_of_times.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/codesys_rules.hpp"
 #include "st/check/functions/functions.hpp"
@@ -137,7 +138,13 @@ Checker::Arguments Checker::split_arguments(const std::vector<syntax::Expression
 }
 
 Expression Checker::call(const syntax::Expression& source, const Type* hint) {
-  const syntax::Expression& target = source.operands[0];
+  // Nothing of the caller's own hides a function that is written like `.Name`.
+  const syntax::Expression& written = source.operands[0];
+  const bool is_global = dialect_.rules >= Level::k0_9 && written.form == Form::member &&
+                         written.operands[0].text == "." &&
+                         module_.globals.find(written.text) == nullptr;
+  const syntax::Expression alone{Form::name, written.position, written.text};
+  const syntax::Expression& target = is_global ? alone : written;
   if (target.form == Form::member && target.operands[0].form == Form::name &&
       syntax::is_standard_library(target.operands[0].text) &&
       find_variable(target.operands[0].text) == nullptr &&
@@ -147,7 +154,8 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
     plain.operands[0] = {Form::name, target.position, target.text};
     return call(plain, hint);
   }
-  const Variable* variable = target.form == Form::name ? find_variable(target.text) : nullptr;
+  const Variable* variable =
+      target.form == Form::name && !is_global ? find_variable(target.text) : nullptr;
   const bool in_library =
       scope_ != nullptr && (scope_->owner != nullptr ? scope_->origin : scope_)->standard;
   const Type* named = variable == nullptr || (in_library && variable->storage == Storage::global)
@@ -173,7 +181,7 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
         fail(target.position, "{} cannot be called", instance->type->name);
       callee = instance->type->pou;
     }
-  } else if (has_routine(origin(), target.text)) {
+  } else if (!is_global && has_routine(origin(), target.text)) {
     method = make_routine(own_instance(target.position), *origin(), target);
   } else if (const auto entry = definitions_.find(upper(target.text));
              entry != definitions_.end() &&
@@ -182,7 +190,11 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
     if (callee != nullptr && callee->kind == PouKind::program) {
       instance = program_instance(entry->second, target.position);
     }
-    if (callee == nullptr || callee->kind == PouKind::block || callee->kind == PouKind::interface) {
+    // A data type cannot be called, so it hides no standard function.
+    const bool is_standard =
+        callee == nullptr && dialect_.rules >= Level::k0_9 && find_standard_function(entry->first);
+    if (!is_standard && (callee == nullptr || callee->kind == PouKind::block ||
+                         callee->kind == PouKind::interface)) {
       fail(target.position, "'{}' is a type; declare a variable of it, and call that", target.text);
     }
   }
@@ -244,6 +256,7 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
                              Arguments& arguments, Position position) {
   Expression result = bind_call(callee, std::move(instance), arguments, position);
   note_call(result, callee);
+  if (dialect_.rules >= Level::k0_9) check_bytes_of_times(result, diagnostics_);
   return result;
 }
 

@@ -4,6 +4,7 @@
 #include "st/check/checker.hpp"
 #include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
+#include "st/front/text/unsupported.hpp"
 #include "st/library/motion.hpp"
 #include "st/limits.hpp"
 
@@ -95,6 +96,8 @@ const Type& Checker::find_type(syntax::Name name) {
     if (key == "__PRESET") return counter_word(Negative::wraps);
     if (key == "__COUNT") return counter_word(Negative::is_zero);
     if (key == "T_MAXSTRING") return string_type(1, UINT8_MAX);
+    if (key.find('.') != std::string::npos && !gaps_)
+      fail_unsupported(name.position, kOfUnknownLibrary);
     if (is_motion_name(key) && !gaps_) refuse_motion_type(name, dialect_.rules);
     std::vector<std::string> names = elementary_names();
     for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);

@@ -12,14 +12,17 @@ namespace vplc::st {
 namespace {
 
 /// Those that begin with `mark`, by their numbers.
-std::map<std::uint32_t, std::string_view> lines_with(std::string_view text, std::string_view mark) {
+std::map<std::uint32_t, std::string_view> lines_with(std::string_view text, std::string_view mark,
+                                                     Level rules) {
   std::map<std::uint32_t, std::string_view> lines;
   for (std::uint32_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = text.substr(0, text.find('\n'));
+    const std::string_view line =
+        text.substr(0, text.find_first_of(rules >= Level::k0_9 ? "\r\n" : "\n"));
     const std::string_view own = trimmed(line);
     const bool ends_there = mark.ends_with('}') || own.find_first_of(" \t'}") == mark.size();
     if (ends_there && upper(own.substr(0, mark.size())) == upper(mark)) lines[number] = own;
-    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    text.remove_prefix(line.size());
+    text.remove_prefix(std::min<std::size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
   }
   return lines;
 }
@@ -37,13 +40,20 @@ std::string library_of(std::string_view line, Position position) {
 }
 
 /// The file's errors are reported when it is parsed with the others.
-std::set<std::string> names_in(const std::vector<Source>& sources, std::uint32_t file) {
+std::set<std::string> names_in(const std::vector<Source>& sources, std::uint32_t file,
+                               std::set<std::string>& functions_and_globals) {
   Findings ignored;
   Diagnostics diagnostics(sources, &ignored);
   syntax::Tree tree;
   syntax::Parser(sources[file].text, file, diagnostics).parse_file(tree);
   std::set<std::string> names;
-  for (const syntax::Pou& pou : tree.pous) names.insert(upper(pou.name.text));
+  for (const syntax::Pou& pou : tree.pous) {
+    names.insert(upper(pou.name.text));
+    if (pou.kind == PouKind::function) functions_and_globals.insert(upper(pou.name.text));
+  }
+  for (const syntax::Declaration& global : tree.globals) {
+    for (const syntax::Name& name : global.names) functions_and_globals.insert(upper(name.text));
+  }
   for (const auto* declarations : {&tree.types, &tree.globals}) {
     for (const syntax::Declaration& declaration : *declarations) {
       for (const syntax::Name& name : declaration.names) names.insert(upper(name.text));
@@ -60,31 +70,47 @@ std::set<std::string> names_in(const std::vector<Source>& sources, std::uint32_t
 }  // namespace
 
 StandIns::StandIns(const std::vector<Source>& sources, Level rules, Diagnostics& diagnostics)
-    : diagnostics_(diagnostics), has_vendors_(rules >= Level::k0_8) {
+    : diagnostics_(diagnostics),
+      has_vendors_(rules >= Level::k0_8),
+      has_scopes_(rules >= Level::k0_9) {
   for (std::uint32_t file = 0; file < sources.size(); ++file) {
     const std::string& text = sources[file].text;
     if (is_xml(text)) continue;
-    const auto headings = lines_with(text, kStandInMark);
+    const auto headings = lines_with(text, kStandInMark, rules);
     if (headings.empty()) continue;
     if (rules < Level::k0_8) {
       diagnostics.report({{file, headings.begin()->first},
                           "stand-ins are not supported by the rules of 0.7; give `vplc upgrade "
                           "--commit` first"});
     }
-    const std::set<std::string> names = names_in(sources, file);
+    const std::set<std::string> names = names_in(sources, file, functions_and_globals_);
     for (const auto& heading : headings) {
       diagnostics.attempt([&] {
         const std::string library = library_of(heading.second, {file, heading.first});
-        if (!library.empty()) libraries_[library].insert(names.begin(), names.end());
+        if (library.empty()) return;
+        libraries_[library].insert(names.begin(), names.end());
+        named_.insert(file);
       });
     }
-    const auto marks = lines_with(text, kUnfinishedMark);
+    const auto marks = lines_with(text, kUnfinishedMark, rules);
     files_[file] = !marks.empty();
     if (marks.empty()) continue;
     diagnostics.refuse({file, marks.begin()->first},
                        "this stand-in is unfinished; check it against the library's manual, write "
                        "its code, and delete the line {unfinished}");
   }
+}
+
+bool StandIns::is_in_library(const std::string& library, const std::string& name,
+                             Position position) {
+  const auto is_in = [&](const auto& libraries) {
+    return libraries.contains(library) && libraries.at(library).contains(name);
+  };
+  if (is_in(libraries_)) return true;
+  if (syntax::is_standard_library(library)) from_standard_.try_emplace(name, position);
+  if (!has_vendors_ || !is_in(vendor_names())) return false;
+  from_vendors_.try_emplace(name, position);
+  return true;
 }
 
 void StandIns::unqualify(std::vector<Token>& tokens) {
@@ -103,13 +129,12 @@ void StandIns::unqualify(std::vector<Token>& tokens) {
       library += (library.empty() ? "" : ".") + upper(tokens[dot - 1].text);
       if (library.size() > kMaxNameLength) break;
       const std::string name = upper(tokens[dot + 1].text);
-      const auto is_in = [&](const auto& libraries) {
-        return libraries.contains(library) && libraries.at(library).contains(name);
-      };
-      if (!is_in(libraries_)) {
-        if (!has_vendors_ || !is_in(vendor_names())) continue;
-        from_vendors_.try_emplace(name, tokens[at].position);
-      }
+      if (!is_in_library(library, name, tokens[at].position)) continue;
+      const bool is_vendors =
+          !libraries_.contains(library) || !libraries_.at(library).contains(name);
+      if (has_scopes_ &&
+          (is_vendors ? is_vendors_function(name) : functions_and_globals_.contains(name)))
+        kept.push_back(tokens[dot]);
       at = dot + 1;
       break;
     }
@@ -120,6 +145,15 @@ void StandIns::unqualify(std::vector<Token>& tokens) {
 
 void StandIns::check(const syntax::Tree& user) const {
   const auto check_own = [&](syntax::Name own) {
+    for (const auto* uses : {&from_vendors_, &from_standard_}) {
+      const auto other = uses->find(upper(own.text));
+      if (!has_scopes_ || other == uses->end() || !named_.contains(own.position.file)) continue;
+      diagnostics_.refuse(
+          other->second, fmt::format("this library's {0} beside that of another library's stand-in "
+                                     "is not supported; rename the stand-in's {0}, or name this "
+                                     "library in it too",
+                                     own.text));
+    }
     const auto use = from_vendors_.find(upper(own.text));
     if (use == from_vendors_.end() || has(own.position.file)) return;
     diagnostics_.refuse(use->second, fmt::format("a library's {0} beside the project's own is not "
@@ -129,7 +163,10 @@ void StandIns::check(const syntax::Tree& user) const {
   for (const syntax::Declaration& type : user.types) check_own(type.names.at(0));
   for (const syntax::Pou& pou : user.pous) {
     check_own(pou.name);
-    for (const syntax::Pou& member : pou.members) check_own(member.name);
+    for (const syntax::Pou& member : pou.members) {
+      const bool keeps_dot = has_scopes_ && is_vendors_function(upper(member.name.text));
+      if (!keeps_dot && !has(member.name.position.file)) check_own(member.name);
+    }
   }
   if (files_.empty()) return;
   check_names(user.globals);

@@ -45,7 +45,13 @@ const std::map<std::string, std::set<std::string>>& vendor_names() {
   return all;
 }
 
-std::string vendor_library(const syntax::Tree& user, Diagnostics& diagnostics) {
+bool is_vendors_function(const std::string& name) {
+  static const std::string all = upper(fmt::format(
+      "\n{}\n{}\n{}", vendors::tc2_system_st, vendors::tc2_utilities_st, vendors::tc2_math_st));
+  return all.find("\nFUNCTION " + name + " ") != std::string::npos;
+}
+
+std::string vendor_library(const syntax::Tree& user, Level rules, Diagnostics& diagnostics) {
   syntax::Mentions mentions;
   mentions.add_roots(user);
   for (const syntax::Declaration& type : user.types) mentions.add(type);
@@ -61,7 +67,11 @@ std::string vendor_library(const syntax::Tree& user, Diagnostics& diagnostics) {
   }
   for (const syntax::Pou& unit : user.pous) {
     wanted.erase(upper(unit.name.text));
-    for (const syntax::Pou& member : unit.members) wanted.erase(upper(member.name.text));
+    for (const syntax::Pou& member : unit.members) {
+      // Only the code of its own block sees a member in place of a function.
+      const std::string name = upper(member.name.text);
+      if (rules < Level::k0_9 || !is_vendors_function(name)) wanted.erase(name);
+    }
   }
   for (const syntax::Declaration& type : user.types) wanted.erase(upper(type.names.at(0).text));
   for (const syntax::Pou& unit : user.pous) {

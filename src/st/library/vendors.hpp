@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/level.hpp"
 #include "st/syntax/tree.hpp"
 
 namespace vplc::st {
@@ -11,6 +12,9 @@ namespace vplc::st {
 const std::map<std::string, std::set<std::string>>& vendor_names();
 
 /// The text of those that `user` uses and does not declare itself.
-std::string vendor_library(const syntax::Tree& user, Diagnostics& diagnostics);
+std::string vendor_library(const syntax::Tree& user, Level rules, Diagnostics& diagnostics);
+
+/// Whether one of those libraries has a FUNCTION of this name, which is in capitals.
+bool is_vendors_function(const std::string& name);
 
 }  // namespace vplc::st

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -35,7 +36,7 @@ void CsvReader::skip_blanks() {
 std::optional<std::vector<std::string>> CsvReader::next_row() {
   do {
     skip_blanks();
-  } while (skip_line_end());
+  } while (!has_one_column_ && skip_line_end());
   if (rest_.empty()) return std::nullopt;
   row_line_ = line_;
   std::vector<std::string> cells{next_cell()};
@@ -45,6 +46,7 @@ std::optional<std::vector<std::string>> CsvReader::next_row() {
   }
   if (!rest_.empty() && !skip_line_end())
     throw InputError(where() + ": text follows a closing quote");
+  if (!std::exchange(has_header_, true)) has_one_column_ = cells.size() == 1;
   return cells;
 }
 

@@ -31,6 +31,9 @@ class CsvReader {
   char separator_ = ',';
   std::size_t line_ = 1;
   std::size_t row_line_ = 1;
+  bool has_header_ = false;
+  /// Then a blank line is a row with an empty cell, and is not skipped.
+  bool has_one_column_ = false;
 };
 
 /// In quotes, if it needs them.

@@ -7,7 +7,8 @@ void Mentions::add(const Expression& expression) {
   if (expression.form == Form::call && !expression.operands.empty()) {
     const Expression& callee = expression.operands[0];
     if (callee.form == Form::name ||
-        (callee.form == Form::member && is_standard_library(callee.operands[0].text)))
+        (callee.form == Form::member &&
+         (callee.operands[0].text == "." || is_standard_library(callee.operands[0].text))))
       called.insert(upper(callee.text));
   }
   for (const Expression& operand : expression.operands) add(operand);

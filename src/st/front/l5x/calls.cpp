@@ -72,6 +72,13 @@ void Lowering::call_subroutine() {
   const std::size_t given = std::max<std::size_t>(texts().size(), 2) - 2;
   if (inputs > given || inputs < callee.inputs.size())
     fail(here(), "its SBR takes {} inputs", callee.inputs.size());
+  // This is how Logix code shuts its controller down, with a code of 990 to 999.
+  if (abandons() && &callee == scope_.fault_routine && inputs > 0 && callee.inputs.empty()) {
+    diagnostics().note_new_rule(Level::k0_9, here(), "this now raises a major fault of type 4");
+    diagnostics().note_unconfirmed(here(),
+                                   "this raises a major fault, which no recording confirms");
+    return put_if(power, [&] { raise(program_number(), number(kOfProgram), dint(2)); });
+  }
   const auto theirs = [&](std::string_view text) {
     return parse_operand(text, here(), callee.language);
   };

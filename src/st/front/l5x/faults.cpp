@@ -49,6 +49,10 @@ syntax::Pou fault_function(Project& project) {
   // fault.
   project.holds_tasks = true;
   coder.put("_0 := _0 + 1;", {coder.name(kLogixHolds)});
+  project.diagnostics.note_unconfirmed(
+      coder.here(),
+      "no recording confirms which subscripts of a false rung run a fault routine, or the rung's "
+      "state after a cleared fault; test them");
   const bool keeps_scan = project.rules >= Level::k0_9;
   if (keeps_scan) coder.put("_0 := TRUE;", {coder.name(kLogixFaulted)});
   coder.put(

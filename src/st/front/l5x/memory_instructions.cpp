@@ -1,4 +1,5 @@
 // Arrays, queues, shift registers and strings. They go by addresses, and never leave their tag.
+#include "base/number.hpp"
 #include "st/front/l5x/faults.hpp"
 #include "st/front/l5x/instructions.hpp"
 
@@ -16,6 +17,38 @@ Expression bytes_for(Lowering& at, const Value& target, std::size_t length) {
                  {at.dint(length), at.number(target.type->size), room(at, target)});
 }
 
+/// From the value to the end of the member that it lies in, for a tag whose members lie in no known
+/// order.
+std::uint64_t room_in_member(const Value& value) {
+  const DataType* type = value.root->type;
+  std::uint32_t offset = value.offset.value_or(0);
+  while (!type->is_exact && type != value.type) {
+    const Tag* within = nullptr;
+    for (const Tag& member : type->members) {
+      if (member.type != nullptr && !member.is_host && member.offset <= offset) within = &member;
+    }
+    if (within == nullptr && type->element == nullptr) break;
+    offset = within != nullptr ? offset - within->offset : offset % type->element->size;
+    type = within != nullptr ? within->type : type->element;
+  }
+  return (type->is(Shape::array) ? type->count() * type->element->size : type->size) - offset;
+}
+
+/// Accounts for all that an instruction touches from `first` on, whose length is its third operand.
+void touch(Lowering& at, const Value& first, const Value& target) {
+  std::optional<std::uint64_t> bytes = parse_number<std::uint32_t>(at.texts()[2]);
+  if (bytes) *bytes *= target.type->size;
+  at.note_range(first, bytes);
+  const bool is_stated =
+      first.root != nullptr && first.root->is_connected && first.root->node.empty();
+  if (at.project().rules < Level::k0_9 || !is_stated || !first.offset) return;
+  if (bytes && *bytes <= room_in_member(first)) return;
+  refuse(at.here(),
+         "the export does not say what follows this member of {}; give the length as a number, "
+         "and state all that it covers as the elements of one array",
+         first.root->name);
+}
+
 void copy(Lowering& at) {
   const Value source = at.first_of(at.source(0));
   const Value target = at.writable(at.first_of(at.tag(1)));
@@ -25,6 +58,7 @@ void copy(Lowering& at) {
     refuse(at.here(), "the export does not give the bytes of {}; copy its members one by one",
            type->name);
   }
+  for (const Value* end : {&source, &target}) touch(at, *end, target);
   at.put("LOGIX__COPY(_0, _1, MIN(_2, _3));",
          {at.address(target), at.address(source), bytes_for(at, target, 2), room(at, source)});
 }
@@ -34,6 +68,7 @@ void fill(Lowering& at) {
   const Value source = at.source(0);
   const Value target = at.writable(at.first_of(at.tag(1)));
   if (!source.type->is_number()) at.fail_type(source, "a number");
+  touch(at, target, target);
   at.put("LOGIX__FILL(_0, _1, _2);",
          {at.convert(source, target.type->is_number() ? *target.type : *source.type),
           at.address(target), bytes_for(at, target, 2)});

@@ -92,10 +92,11 @@ class Message : Operands {
           refuse(here(), "the export does not give the bytes of {}", local.type->name);
         if (local.offset && *local.offset + data.size > local.root->type->size)
           fail(here(), "it is longer than {}", local.root->name);
+        const std::uint32_t bytes =
+            data.is(Shape::array) ? data.count() * data.element->size : data.size;
+        note_range(local, bytes);
         put("LOGIX__COPY(_0, _1, MIN(_2, _3 - _4));",
-            {address(to), address(from),
-             number(data.is(Shape::array) ? data.count() * data.element->size : data.size),
-             end_of_tag(local), address(local)});
+            {address(to), address(from), number(bytes), end_of_tag(local), address(local)});
       });
     });
   }

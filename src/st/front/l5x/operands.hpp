@@ -72,6 +72,8 @@ class Operands : public Coder {
   /// These two are LINTs.
   Expression address(const Value& value);
   Expression end_of_tag(const Value& value);
+  /// Counts so many bytes from `first` on as used, or with no count the rest of its tag.
+  void note_range(const Value& first, std::optional<std::uint64_t> bytes);
   Expression read(const Value& value);
   void write(const Value& target, Expression value);
   [[nodiscard]] Value writable(Value target) const;
@@ -119,6 +121,7 @@ class Operands : public Coder {
   Value bit_of(Value word, Expression index);
   Expression subscript(const Expression& source, const Expression& count);
   Value noted(Value value, int uses = 1);
+  void note_parts(const Value& whole, std::uint64_t begin, std::uint64_t end);
   Value noted_in(const Value& whole, Value part);
   Value literal(const Expression& source, bool is_negative);
   Term term(const Expression& source);

@@ -52,6 +52,31 @@ Value Operands::noted_in(const Value& whole, Value part) {
   return noted(std::move(part));
 }
 
+void Operands::note_range(const Value& first, std::optional<std::uint64_t> bytes) {
+  if (project_.rules < Level::k0_9 || first.root == nullptr || !first.root->is_connected ||
+      !first.offset)
+    return;
+  const Tag& tag = *first.root;
+  note_parts({name(tag.variable), tag.type, &tag, 0}, *first.offset,
+             *first.offset + bytes.value_or(tag.type->size));
+}
+
+/// Notes the largest parts that lie in those bytes of the tag.
+void Operands::note_parts(const Value& whole, std::uint64_t begin, std::uint64_t end) {
+  const DataType& type = *whole.type;
+  const std::uint64_t from = whole.offset.value_or(0);
+  const std::uint64_t to = from + std::max<std::uint32_t>(type.size, 1);
+  if (to <= begin || end <= from) return;
+  const bool is_list = type.is(Shape::array) && type.dimensions.size() == 1;
+  if ((begin <= from && to <= end) || !(is_list || type.is(Shape::structure)))
+    return void(noted(whole));
+  for (std::uint32_t at = 0; is_list && at < type.count(); ++at)
+    note_parts(element_of(whole, {number(at)}), begin, end);
+  for (const Tag& each : type.members) {
+    if (each.type != nullptr && !each.is_host) note_parts(member_of(whole, each.name), begin, end);
+  }
+}
+
 bool Operands::is_open(const Value& array) const {
   return scope_.instance != nullptr && array.type->is(Shape::array) &&
          array.code.form == Form::name;

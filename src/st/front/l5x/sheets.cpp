@@ -49,7 +49,7 @@ class Lowering::Sheets {
   void lower(Node content) {
     for (const Node sheet : content.children("Sheet")) at_.attempt([&] { read(sheet); });
     for (Item& item : items_) {
-      for (Link& link : item.inputs) within(item, [&] { latch(link); });
+      for (Link& link : item.inputs) within(item, [&] { latch(item, link); });
     }
     for (Item& item : items_) within(item, [&] { run(item); });
   }
@@ -99,7 +99,7 @@ class Lowering::Sheets {
   }
 
   /// Leads the link through connectors to its true source.
-  void latch(Link& link) {
+  void latch(const Item& reader, Link& link) {
     bool is_feedback = is(link.wire, "FeedbackWire");
     Link source = link;
     for (std::size_t hops = 0; is(source.from->node, "ICon"); ++hops) {
@@ -109,6 +109,15 @@ class Lowering::Sheets {
         fail(at_.here(), "nothing feeds the connector '{}'", name);
       source = other->second->inputs[0];
       is_feedback |= is(source.wire, "FeedbackWire");
+    }
+    // A loop of one block needs no mark.
+    is_feedback |= source.from == &reader && at_.project_.rules >= Level::k0_9;
+    if (upper(attribute(source.wire, "FromParam")) == "ENABLEOUT" &&
+        rung_of(upper(attribute(source.from->node, "Type"))).ends_with(",@.Dest);")) {
+      at_.diagnostics().note_unconfirmed(
+          at_.here(),
+          "this EnableOut stays set after an overflow or a division by 0, as in the "
+          "manual of 2011; a newer controller may clear it");
     }
     sources_[&link] = {source.from, attribute(source.wire, "FromParam")};
     if (at_.is_prescan() || !(is_feedback || is(source.from->node, "IRef"))) return;
@@ -143,7 +152,6 @@ class Lowering::Sheets {
       within(from, [&] { run(from); });
     }
     item.is_done = true;
-    const auto value_of = [&](const Link& link) { return link.latched.value_or(output_of(link)); };
     if (is(item.node, "ORef")) {
       if (!at_.is_prescan() && !item.inputs.empty())
         at_.store(tag_of(item), value_of(item.inputs[0]));
@@ -152,6 +160,16 @@ class Lowering::Sheets {
     if (is(item.node, "JSR")) return call_routine(item);
     if (!is(item.node, "Block") && !is(item.node, "AddOnInstruction"))
       refuse(at_.here(), "the element {} of FBD is not supported", item.node.name());
+    bool is_gated = false;
+    const auto connect = [&] { is_gated = give_inputs(item); };
+    at_.project_.rules >= Level::k0_9 ? at_.put_guarded(connect) : connect();
+    is(item.node, "Block") ? run_block(item, is_gated) : call_add_on(item);
+  }
+
+  Value value_of(const Link& link) { return link.latched.value_or(output_of(link)); }
+
+  /// Gives whether a wire leads to its EnableIn.
+  bool give_inputs(const Item& item) {
     const Value tag = tag_of(item);
     bool is_gated = false;
     for (const Link& link : item.inputs) {
@@ -164,7 +182,7 @@ class Lowering::Sheets {
     at_.power = is_gated && !at_.is_prescan() ? at_.held(at_.read(enable), "BOOL")
                                               : at_.boolean(!at_.is_prescan());
     at_.write(at_.member_of(tag, "EnableOut"), at_.power);
-    is(item.node, "Block") ? run_block(item, is_gated) : call_add_on(item);
+    return is_gated;
   }
 
   void run_block(const Item& item, bool is_gated) {

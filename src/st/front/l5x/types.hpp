@@ -39,6 +39,8 @@ struct Tag {
   bool is_transient = false;
   /// By offset, the presets and lengths that rungs state.
   mutable std::map<std::uint32_t, std::int32_t> presets;
+  /// The numbers of the bits that begin at 1, whatever was saved.
+  mutable std::vector<std::uint32_t> primed_bits;
 
   [[nodiscard]] bool is_constant() const { return node.attribute("Constant").as_bool(); }
 };

@@ -69,6 +69,7 @@ class ValueReader {
       if (std::ranges::count(saved, 0) == sizeof value)
         std::memcpy(saved.data(), &value, sizeof value);
     }
+    for (const std::uint32_t bit : tag.primed_bits) put_bit(memory, bit, true);
   }
 
  private:

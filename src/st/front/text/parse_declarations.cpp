@@ -270,8 +270,9 @@ Name Parser::parse_type_name() {
     if (const std::string library = upper(peek().text); is_motion_library(library)) {
       type_names_.insert(library);
     } else if (!is_standard_library(library)) {
-      if (diagnostics_.findings() == nullptr) fail_unsupported(peek().position, "LIBRARY.");
-      // A survey goes on with the whole path as the name, which nothing can declare.
+      if (diagnostics_.findings() == nullptr) type_names_.insert(kOfUnknownLibrary);
+      // The whole path is the name, which nothing can declare. The checker refuses it, unless
+      // nothing uses the unit that it is in.
       const Name first = expect_name();
       std::string path(first.text);
       while (accept(".")) path += fmt::format(".{}", expect_name().text);

@@ -74,9 +74,9 @@ void Parser::declare_made_variables(Pou& unit) {
 
 bool Parser::at_case_label() const {
   if (peek().kind == TokenKind::keyword) return at_any({"TRUE", "FALSE"});
-  if (peek().kind != TokenKind::name)
-    return peek().kind != TokenKind::address && !at_any({";", "."});
-  std::size_t after = 1;
+  if (peek().kind != TokenKind::name && !at("."))
+    return peek().kind != TokenKind::address && !at(";");
+  std::size_t after = at(".") ? 0 : 1;
   while (at(".", after)) after += 2;
   return at(":", after) || at(",", after) || at("..", after) || at("+", after) || at("-", after);
 }

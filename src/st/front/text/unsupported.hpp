@@ -5,6 +5,10 @@
 
 namespace vplc::st {
 
+/// The word for a type that is qualified by a library that vplc lacks. It is also among the
+/// `type_names` of a tree that has one, except in a survey.
+inline constexpr const char* kOfUnknownLibrary = "LIBRARY.";
+
 /// Whether this word, in upper case, stands for such a feature.
 bool is_unsupported(std::string_view word);
 /// `word` must be one of those.

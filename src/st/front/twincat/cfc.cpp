@@ -22,6 +22,14 @@ std::string label_of(Node element) {
   return text_of(member(element, "Text"), "Text");
 }
 
+/// Whether the chart's unit says that its order is explicit: "true", "false" or nothing.
+std::string_view stated_order(Node body) {
+  const auto is_it = [](Node node) {
+    return std::string_view(node.attribute("n").value()) == "UseExplicitExecutionOrder";
+  };
+  return body.parent().parent().child("ObjectProperties").find_node(is_it).child_value();
+}
+
 class Reader {
  public:
   Reader(const XmlFile& xml, syntax::Builder& builder) : xml_(xml), builder_(builder) {}
@@ -35,7 +43,12 @@ class Reader {
     }
     if (!is_sound_) return {};
     const auto scope = builder_.enter(xml_.position(body), "");
-    if (may_follow_data_ && xml_.order() != Order::by_file) {
+    const std::string_view is_explicit = xml_.rules() >= Level::k0_9 ? stated_order(body) : "";
+    if (is_explicit == "false") {
+      builder_.diagnostics().refuse(builder_.here(),
+                                    "this CFC runs in the order of its wires, which is not "
+                                    "supported; choose Explicit Execution Order in its properties");
+    } else if (is_explicit != "true" && may_follow_data_ && xml_.order() != Order::by_file) {
       builder_.diagnostics().refuse(
           builder_.here(),
           "the file does not say in which order this CFC runs; choose Explicit Execution Order in "

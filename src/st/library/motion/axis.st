@@ -67,6 +67,9 @@ FUNCTION_BLOCK AXIS_REF
     Endings : ARRAY[0..7] OF MC__Ending;
     // The blocks that hold it in Stopping, and the order of the first.
     Stops, FirstStop : UDINT;
+    Holders : ARRAY[0..7] OF MC__Holder;
+    Jogger : MC__Holder;
+    Prober : REFERENCE TO MC__Tie;
     IsWanted, IsResetting, IsProbing : BOOL;
     MayRise, MayFall : BOOL := TRUE;
     Factor : LREAL := 1.0;
@@ -273,6 +276,7 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
     Show();
     IF Now.Kind <> MC__Kind#mc__None THEN Review(); END_IF;
+    IF State = MC_AXIS_STATE#mcStopping OR Jogger.Id <> 0 THEN MissRemovedBlocks(); END_IF;
     {VENDOR_BEFORE}
   END_METHOD
 
@@ -524,6 +528,49 @@ FUNCTION_BLOCK AXIS_REF
     WayLeft := Goal - Path.Far - Path.P;
   END_METHOD
 
+  METHOD IsProbeTaken : BOOL
+    IsProbeTaken := IsProbing AND __ISVALIDREF(Prober);
+  END_METHOD
+
+  // These three tell the axis which block has its probe, jogs it, or holds it in a stop.
+  METHOD TieProbe
+    VAR_IN_OUT Tie : MC__Tie; END_VAR
+    Prober REF= Tie;
+  END_METHOD
+
+  METHOD TieJog
+    VAR_IN_OUT Tie : MC__Tie; END_VAR
+    Jogger.Tie REF= Tie;
+    Jogger.Id := Now.Id;
+  END_METHOD
+
+  METHOD TieStop
+    VAR_IN_OUT Tie : MC__Tie; END_VAR
+    VAR_INPUT Id : UDINT; END_VAR
+    VAR Index : INT; END_VAR
+    FOR Index := 0 TO 7 DO
+      IF Holders[Index].Id = Id THEN RETURN; END_IF;
+    END_FOR;
+    FOR Index := 0 TO 7 DO
+      IF IsHeldBy(Holders[Index].Id) THEN CONTINUE; END_IF;
+      Holders[Index].Tie REF= Tie;
+      Holders[Index].Id := Id;
+      RETURN;
+    END_FOR;
+  END_METHOD
+
+  METHOD PRIVATE MissRemovedBlocks
+    VAR Index : INT; END_VAR
+    IF Jogger.Id <> Now.Id THEN
+      Jogger.Id := 0;
+    ELSIF Jogger.Id <> 0 AND NOT __ISVALIDREF(Jogger.Tie) THEN
+      Halt();
+    END_IF;
+    FOR Index := 0 TO 7 DO
+      IF Holders[Index].Id <> 0 AND NOT __ISVALIDREF(Holders[Index].Tie) THEN Release(Holders[Index].Id); END_IF;
+    END_FOR;
+  END_METHOD
+
   METHOD TakeProbe
     VAR_INPUT Takes : BOOL; END_VAR
     IsProbing := Takes;
@@ -586,10 +633,21 @@ FUNCTION_BLOCK AXIS_REF
   // The block that gave this stop holds the axis no longer.
   METHOD Release
     VAR_INPUT Id : UDINT; END_VAR
-    IF State = MC_AXIS_STATE#mcStopping AND Stops > 0 AND Id - FirstStop <= Issued - FirstStop THEN
+    VAR Index : INT; END_VAR
+    FOR Index := 0 TO 7 DO
+      IF Holders[Index].Id = Id THEN Holders[Index].Id := 0; END_IF;
+    END_FOR;
+    IF IsHeldBy(Id) THEN
       Stops := Stops - 1;
       IF Stops = 0 AND IsReached THEN Finish(); END_IF;
     END_IF;
+  END_METHOD
+
+  // Whether that stop was given since the axis last began to stop.
+  METHOD PRIVATE IsHeldBy : BOOL
+    VAR_INPUT Id : UDINT; END_VAR
+    IsHeldBy := State = MC_AXIS_STATE#mcStopping AND Stops > 0 AND Id <> 0
+                AND Id - FirstStop <= Issued - FirstStop;
   END_METHOD
 
   // Fills in the limits that the order leaves to the axis. No input or setting gets a stop refused:

@@ -174,7 +174,7 @@ FUNCTION_BLOCK MC_Stop
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT Execute : BOOL; Deceleration, Jerk : LREAL; {OPTIONS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR NON_RETAIN Holds : BOOL; END_VAR
+  VAR NON_RETAIN Holds : BOOL; Tie : MC__Tie; END_VAR
   {LOCALS}
   IF Job.Begins(Execute) THEN
     Order.Kind := MC__Kind#mc__Stop;
@@ -196,6 +196,8 @@ FUNCTION_BLOCK MC_Stop
     ELSIF Job.Done THEN
       Job.Abort();
     END_IF;
+  ELSIF Holds THEN
+    Axis.TieStop(Tie, Job.Id);
   END_IF;
   Done := Job.Done;
   {SHOWS}
@@ -292,7 +294,7 @@ FUNCTION_BLOCK MC_Jog
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT JogForward, JogBackward : BOOL; Velocity, {RAMPS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR NON_RETAIN Held : LREAL; Moving : UDINT; END_VAR
+  VAR NON_RETAIN Held : LREAL; Moving : UDINT; Tie : MC__Tie; END_VAR
   VAR_TEMP Sign : LREAL; END_VAR
   {LOCALS}
   IF JogForward <> JogBackward THEN Sign := SEL(JogForward, -1.0, 1.0); END_IF;
@@ -311,6 +313,7 @@ FUNCTION_BLOCK MC_Jog
   IF Moving <> 0 AND Axis.Now.Id = Moving AND (Sign = 0.0 OR Job.Id <> Moving) THEN
     IF Sign = 0.0 THEN Job.Halt(Axis); ELSE Axis.Halt(); END_IF;
   END_IF;
+  IF Moving <> 0 AND Axis.Now.Id = Moving THEN Axis.TieJog(Tie); END_IF;
   Held := Sign;
   Job.Follow(Axis, FALSE);
   Done := Job.Done;

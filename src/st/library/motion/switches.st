@@ -27,7 +27,7 @@ FUNCTION_BLOCK MC_TouchProbe
     First, Last : LREAL;
     Jumps : UDINT;
   END_VAR
-  VAR NON_RETAIN HasProbe : BOOL; END_VAR
+  VAR NON_RETAIN HasProbe : BOOL; Tie : MC__Tie; END_VAR
   VAR_TEMP IsHit : BOOL; Position : LREAL; END_VAR
   IF Job.Begins(Execute) THEN
     Armed := TriggerInput;
@@ -37,7 +37,7 @@ FUNCTION_BLOCK MC_TouchProbe
     Jumps := Axis.Jumps;
     IF Armed.InDrive AND NOT Axis.Drive.HasProbe(Armed.Falling) THEN
       Job.Conclude(MC_ERROR#mcErrorNotWired);
-    ELSIF Armed.InDrive AND Axis.IsProbing AND NOT HasProbe THEN
+    ELSIF Armed.InDrive AND Axis.IsProbeTaken() AND NOT HasProbe THEN
       Job.Conclude(MC_ERROR#mcErrorProbeInUse);
     ELSIF Armed.InDrive THEN
       HasProbe := TRUE;
@@ -71,6 +71,8 @@ FUNCTION_BLOCK MC_TouchProbe
   IF HasProbe AND NOT (Job.Busy AND Armed.InDrive) THEN
     HasProbe := FALSE;
     Axis.TakeProbe(FALSE);
+  ELSIF HasProbe THEN
+    Axis.TieProbe(Tie);
   END_IF;
   Done := Job.Done;
   Busy := Job.Busy;

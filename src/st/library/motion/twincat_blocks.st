@@ -37,7 +37,7 @@ FUNCTION_BLOCK MC_Jog
   VAR_IN_OUT Axis : AXIS_REF; END_VAR
   VAR_INPUT JogForward, JogBackwards : BOOL; Mode : E_JogMode; Position, Velocity, {RAMPS} END_VAR
   VAR_OUTPUT Done, {OUTCOME} END_VAR
-  VAR NON_RETAIN GoesForward, WasForward, WasBackwards : BOOL; END_VAR
+  VAR NON_RETAIN GoesForward, WasForward, WasBackwards : BOOL; Tie : MC__Tie; END_VAR
   {LOCALS}
   IF NOT Job.Busy AND ((JogForward AND NOT WasForward) OR (JogBackwards AND NOT WasBackwards)) THEN
     GoesForward := JogForward AND NOT WasForward;
@@ -70,6 +70,7 @@ FUNCTION_BLOCK MC_Jog
       Job.Halt(Axis);
     END_IF;
   END_IF;
+  IF Job.Busy AND Axis.Now.Id = Job.Id AND Axis.Now.Kind = MC__Kind#mc__Turn THEN Axis.TieJog(Tie); END_IF;
   WasForward := JogForward;
   WasBackwards := JogBackwards;
   Job.Follow(Axis, FALSE);

@@ -99,6 +99,12 @@ TYPE MC__Order : STRUCT
   RampsIn : BOOL;
 END_STRUCT END_TYPE
 
+// A block that must later undo something at its axis has one of these, and the axis a reference to
+// it. A deploy that removes the block makes that NULL, and the axis then undoes it by itself.
+TYPE MC__Tie : STRUCT Unused : BOOL; END_STRUCT END_TYPE
+// `Id` is that of the block's order, or 0.
+TYPE MC__Holder : STRUCT Tie : REFERENCE TO MC__Tie; Id : UDINT; END_STRUCT END_TYPE
+
 TYPE MC__Ending : STRUCT Id : UDINT; Fate : MC__Fate; Cause : MC_ERROR; END_STRUCT END_TYPE
 
 FUNCTION MC__Floor : LINT
