@@ -46,6 +46,19 @@ Setting another host's log aside was the first thought. But its states are real 
 An amendment of an earlier birth cannot simply be void: a forced resume from no state has a new birth, and needs the healed seats. So hosts only refuse new ones, and the primary restates its seats.
 Hosts of 0.8.0 pass amendments on without the birth, which is why it waits for level 0.9.
 
+## Disks that are all put back
+
+Only a record elsewhere can show that. Fields and desks are not there in every plant, nor up at each start.
+
+| Option | Result |
+|---|---|
+| Note each run in etcd | Not built. A start of 3,000 controllers would write as many keys, and a copy from within a run would pass |
+| Note the date of the newest state | Not built. A clock that is set back would disown sound disks |
+| Each host notes its log's id, generation and length | Built. An older copy then counts as a lost disk, for which all rules exist |
+| The same in a folder of revisions | Not built. That is on the hosts' own machine |
+
+etcd keeps each write until it is compacted, so a plant makes five a minute at most: about 1 MB a day. A start costs one more request, and none if etcd is known to be down.
+
 ## A restart with no operator
 
 Release 0.8.0 let `after_power_loss = "restart"` trust the last disk, and go on without one host of five. Both lost a stop that the last host took alone.

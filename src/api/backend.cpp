@@ -32,6 +32,10 @@ std::vector<std::string> describe(const store::Alarms& disk) {
     alarms.emplace_back(
         "its data folder was another host's when it started, and counts as a lost disk");
   }
+  if (disk.put_back) {
+    alarms.emplace_back(
+        "its data folder was an older copy when it started, and counts as a lost disk");
+  }
   if (disk.foreign) {
     alarms.emplace_back(
         "its log names another plant than the plant.id of its keys, and is now a file "

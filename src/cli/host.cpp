@@ -12,6 +12,7 @@
 #include "client/credentials.hpp"
 #include "deploy/agent/converger.hpp"
 #include "deploy/agent/installer.hpp"
+#include "deploy/archive/disk_notes.hpp"
 #include "deploy/archive/etcd_alarm.hpp"
 #include "deploy/archive/signs.hpp"
 #include "deploy/heal/healer.hpp"
@@ -178,6 +179,8 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
   drill::follow_note(plant, index, options);
   options.allow_stand_ins = true;
   options.stopped_by = installer.first_stops();
+  // No line should wait twice for an etcd that is down.
+  if (installer.trouble().empty()) options.log_reached = deploy::noted_position(plant, host_name);
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
   const os::BackgroundLog writer;
@@ -196,6 +199,8 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
   const std::jthread follower = installer.follow(host, !fault_board.empty());
   const std::jthread signs =
       deploy::show_signs(plant, deploy::sign_of_host(host_name), [&] { return installer.signs(); });
+  const std::jthread notes =
+      deploy::note_positions(plant, host_name, [&] { return host.log_position(); });
   const auto description = [&] {
     // In this order, the plant is no older than the number.
     return stream::Description{

@@ -14,6 +14,8 @@ namespace {
 
 /// While a tag is stale, the plant is read again this often, since a deploy may have moved it.
 constexpr Duration kReloadEvery = std::chrono::seconds(5);
+/// A stand-in must be known before it takes over.
+constexpr Duration kAskEvery = std::chrono::seconds(1);
 
 std::string plant_file;
 std::vector<std::string> patterns;
@@ -48,6 +50,43 @@ void check_beginning(const stream::Subscription& subscription,
   }
 }
 
+/// The plant as the hosts run it, through deploys and healing. Thread-safe.
+class PlantFollower {
+ public:
+  [[nodiscard]] std::shared_ptr<const plant::Plant> plant() const {
+    const std::scoped_lock lock(mutex_);
+    return plant_;
+  }
+
+  /// While a tag is stale, no host that it knows of may be left to tell of a deploy.
+  std::atomic<bool> is_stale = false;
+
+ private:
+  void look() try {
+    const deploy::Findings found = deploy::inquire(*plant(), deploy::Asking::a_few_hosts);
+    std::set<std::string> marks = found.revisions;
+    for (const deploy::Amendment& each : found.amendments)
+      marks.insert(
+          fmt::format("{} {} {} {}", each.controller, each.birth, each.epoch, each.serial));
+    const bool is_news = !std::ranges::includes(seen_, marks);
+    if (!is_news && !(is_stale && os::now() >= reload_at_)) return;
+    reload_at_ = os::now() + kReloadEvery;
+    std::shared_ptr<const plant::Plant> next = load();
+    seen_ = std::move(marks);
+    const std::scoped_lock lock(mutex_);
+    plant_ = std::move(next);
+  } catch (const std::runtime_error&) {
+    // The file is being edited. The plant as it was serves until the next try.
+  }
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const plant::Plant> plant_ = load();
+  /// A mark for each revision and amendment that `plant_` was read after.
+  std::set<std::string> seen_;
+  Instant reload_at_;
+  std::jthread thread_ = deploy::repeat(kAskEvery, [this] { look(); });
+};
+
 bool any_stale(const stream::Subscription& subscription) {
   for (std::uint32_t tag = 0; tag < subscription.tags().size(); ++tag) {
     if (subscription.reading(tag).quality == stream::Quality::stale) return true;
@@ -56,11 +95,10 @@ bool any_stale(const stream::Subscription& subscription) {
 }
 
 int run() {
-  std::shared_ptr<const plant::Plant> plant = load();
-  stream::Subscription subscription([&] { return plant; }, stream::tags_named(*plant, patterns),
-                                    interval);
+  PlantFollower follower;
+  stream::Subscription subscription([&] { return follower.plant(); },
+                                    stream::tags_named(*follower.plant(), patterns), interval);
   stream::Changes changes(subscription);
-  Instant reload_at = os::now() + kReloadEvery;
   for (std::uint64_t printed = 0; count == 0 || printed < count;) {
     const bool begins = !subscription.complete();
     std::vector<std::uint32_t> changed = subscription.next(kNever);
@@ -82,13 +120,7 @@ int run() {
     }
     fmt::print("{}", text);
     if (std::fflush(stdout) != 0) return kFailed;
-    if (os::now() < reload_at) continue;
-    try {
-      if (any_stale(subscription)) plant = load();
-    } catch (const std::runtime_error&) {
-      // The file is being edited. The plant as it was serves until the next try.
-    }
-    reload_at = os::now() + kReloadEvery;
+    follower.is_stale = any_stale(subscription);
   }
   return kDone;
 }

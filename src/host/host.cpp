@@ -180,7 +180,8 @@ struct Host::Parts {
         link(share_of_link(plant, plant.hosts[host_index])),
         networks(plant.networks),
         disk(plant.hosts[host_index].data_folder),
-        log(disk, random_slack_bytes(), plant::read_plant_id(plant), plant.hosts[host_index].name),
+        log(disk, random_slack_bytes(), plant::read_plant_id(plant), plant.hosts[host_index].name,
+            options.log_reached),
         flight_recorder(plant.hosts[host_index], options.capture_hooks) {}
   ~Parts() {
     neighbour_keeper.reset();
@@ -458,7 +459,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
 
 Host::~Host() = default;
 
-void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
+void Host::reshape(const plant::Plant& plant, std::uint32_t host_index, bool only_seats) {
   Parts& parts = *parts_;
   parts.follow_networks(plant);
   parts.log.raise_level(plant.level);
@@ -512,6 +513,9 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     for (const std::uint32_t id : lane.reseat(changes[number])) removed.insert(id);
   }
   for (const std::uint32_t id : removed) parts.seated.erase(id);
+  // Other hosts wait for this one's layout, so a disk that hangs must not hold up the next.
+  const auto removes = [](const auto& each) { return !each.second.removed.empty(); };
+  if (only_seats && arriving.empty() && std::ranges::none_of(changes, removes)) return;
   lock.unlock();
   parts.flusher->stop();
   lock.lock();
@@ -784,6 +788,10 @@ replica::Presence Host::presence() const {
 
 std::error_code Host::await_flush() const {
   return parts_->flusher->await_flush();
+}
+
+store::Position Host::log_position() const {
+  return parts_->log.position();
 }
 
 bool Host::vacated() const {

@@ -15,6 +15,7 @@
 #include "replica/lane.hpp"
 #include "replica/work.hpp"
 #include "store/alarms.hpp"
+#include "store/position.hpp"
 
 namespace vplc::host {
 
@@ -40,6 +41,8 @@ struct Options {
   /// A program that is refused as the host starts gets a stand-in, whose seat must stay held.
   bool allow_stand_ins = false;
   capture::Hooks capture_hooks;
+  /// A `log_position` that was noted away from the data folder.
+  store::Position log_reached;
 };
 
 /// Each part is whole, and at most about 10 ms old unless its lane is stalled.
@@ -86,7 +89,8 @@ class Host {
   /// number and lasting build stay is not disturbed, and learns of new couplers with the next
   /// `offer`. Any other is dropped, or begins from the disk, or else this throws InService. If it
   /// throws, it may be called again. Not at the same time as `offer`, `keep_only` or itself.
-  void reshape(const plant::Plant& plant, std::uint32_t host_index);
+  /// With `only_seats`, the plant has the same hosts and controllers as the last.
+  void reshape(const plant::Plant& plant, std::uint32_t host_index, bool only_seats = false);
 
   /// It may leave out a seat that has had no replica::is_news since before `since`.
   [[nodiscard]] Snapshot snapshot(Instant since = Instant::min()) const;
@@ -146,6 +150,7 @@ class Host {
   [[nodiscard]] bool vacated() const;
   /// As in store::Flusher.
   [[nodiscard]] std::error_code await_flush() const;
+  [[nodiscard]] store::Position log_position() const;
 
  private:
   struct Parts;

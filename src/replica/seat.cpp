@@ -175,7 +175,8 @@ bool Seat::turns_away(Epoch epoch) {
 }
 
 void Seat::on(const wire::Frame& frame, Instant arrived) {
-  if (!turns_away(frame.epoch)) witness_.on_frame(frame, arrived);
+  if (!turns_away(frame.epoch) && !context_.members.have_outgrown_layout())
+    witness_.on_frame(frame, arrived);
 }
 
 void Seat::on(const wire::Claim& claim, Instant /*arrived*/) {
@@ -392,7 +393,7 @@ bool Seat::is_busy_for(SeatIndex asker) const {
 }
 
 void Seat::report_to(const wire::Survey& survey) {
-  const bool willing = context_.serving();
+  const bool willing = context_.serving() && !context_.members.have_outgrown_layout();
   const bool in_service = context_.services.presence == Presence::serving;
   const bool able = context_.editions.find(survey.edition.value) != nullptr;
   const bool would_start =

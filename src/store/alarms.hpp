@@ -15,6 +15,8 @@ struct Alarms {
   bool foreign = false;
   /// The log was that of another host of the plant when this one started.
   bool mixed_up = false;
+  /// It was an older copy then.
+  bool put_back = false;
 
   bool operator==(const Alarms&) const = default;
 };

@@ -72,7 +72,8 @@ Alarms Flusher::alarms() const {
           .damaged = log_.condition() == Condition::damaged,
           .set_aside = log_.has_set_aside(),
           .foreign = log_.was_foreign(),
-          .mixed_up = log_.was_of_another_host()};
+          .mixed_up = log_.was_of_another_host(),
+          .put_back = log_.was_put_back()};
 }
 
 bool Flusher::fails(Instant now) const {

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
+#include <sstream>
 #include <utility>
 
 #include "base/digest.hpp"
@@ -51,7 +53,7 @@ struct Record {
   Duration saved_at{};
   ByteView layout;
   /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept. The `ids` of no
-  /// controller are the name of the log's host, which every earlier release passes over.
+  /// controller are the log's id and its host's name, which every earlier release passes over.
   ByteView bytes;
   /// The ledger's record, or a run of wire::Patch for it.
   ByteView ledger;
@@ -248,7 +250,8 @@ replica::Ledger Entry::ledger() const {
   return decode_ledger(ledger_record).value_or(replica::Ledger());
 }
 
-Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string host_name)
+Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string host_name,
+         Position reached)
     : disk_(disk),
       slack_bytes_(slack_bytes),
       plant_id_(std::move(plant_id)),
@@ -269,6 +272,7 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string 
     origin_ = wire::LogOrigin::unknown;
     is_new_ = was_foreign_ = true;
     found_host_.clear();
+    log_id_ = 0;
     return;
   }
   version_ = found.version;
@@ -280,7 +284,9 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string 
   if (found.version < kFirstLabelledVersion) origin_ = wire::LogOrigin::formatted;
   if (host_name_.empty()) host_name_ = found_host_;
   // Its states are real ones, but it lacks whatever only this host's own disk had.
-  const bool is_lost = condition_ == Condition::damaged || was_of_another_host();
+  was_put_back_ = Position{log_id_, generation_, file->size()}.is_behind(reached);
+  const bool is_lost = condition_ == Condition::damaged || was_of_another_host() || was_put_back_;
+  if (is_lost) log_id_ = 0;
   if (is_lost) origin_ = wire::LogOrigin::unknown;
   if (condition_ == Condition::intact && !is_lost) {
     if (found_id_ == plant_id_ && found_host_ == host_name_) file_bytes_ = file->size();
@@ -329,8 +335,10 @@ bool Log::replay(ByteView records) {
       origin_ = record.origin;
       continue;
     }
-    if (record.kind == Kind::ids && record.controller == 0)
-      found_host_.assign(record.bytes.begin(), record.bytes.end());
+    if (record.kind == Kind::ids && record.controller == 0) {
+      std::istringstream words(std::string(record.bytes.begin(), record.bytes.end()));
+      std::getline(words >> log_id_ >> std::ws, found_host_);
+    }
     if (record.kind == Kind::stamp || record.kind == Kind::ids) continue;
     Entry& entry = entries_[record.controller];
     record.start.memory = memory_in(record);
@@ -462,9 +470,7 @@ void Log::note_recovery(std::span<const std::uint32_t> seated) {
     const Entry* const entry = find(controller);
     return entry != nullptr && entry->on_disk.start.memory == wire::Memory::whole;
   };
-  if (origin_ != wire::LogOrigin::unknown || seated.empty() ||
-      !std::ranges::all_of(seated, has_caught_up))
-    return;
+  if (origin_ != wire::LogOrigin::unknown || !std::ranges::all_of(seated, has_caught_up)) return;
   origin_ = wire::LogOrigin::recovered;
   const Bytes id(plant_id_.begin(), plant_id_.end());
   append(batch_, {.kind = Record::Kind::label, .bytes = id, .origin = origin_});
@@ -498,14 +504,26 @@ std::error_code Log::flush() {
   // After a failed sync the kernel may have dropped the pages, and will not say so again.
   if (error) file_bytes_.reset();
   batch_.resize(kFrameHeaderBytes);
+  const std::scoped_lock lock(position_mutex_);
+  if (!error) position_ = {log_id_, generation_, file_bytes_.value_or(0)};
   return error;
+}
+
+Position Log::position() const {
+  const std::scoped_lock lock(position_mutex_);
+  return position_;
 }
 
 std::error_code Log::rewrite() {
   ++generation_;
   version_ = format_at(level_);
   const Bytes id(plant_id_.begin(), plant_id_.end());
-  const Bytes host(host_name_.begin(), host_name_.end());
+  if (log_id_ == 0 && !host_name_.empty()) {
+    std::random_device entropy;
+    log_id_ = std::uniform_int_distribution<std::uint64_t>(1)(entropy);
+  }
+  const std::string words = fmt::format("{} {}", log_id_, host_name_);
+  const Bytes host(words.begin(), words.end());
   std::uint64_t offset = 0;
   auto next = entries_.begin();
   // The preamble and a frame with the label, then a frame for each controller, so that

@@ -8,18 +8,21 @@
 //   have been a later start. Nor is any memory whole, until its seat says so again.
 // - Its origin is unknown until `format`, or until all its seats have caught up, and after damage.
 // - Another plant's log is set aside whole, and counts as none.
-// - Another host's log keeps its states, but vouches for as little as a damaged one.
+// - Another host's log keeps its states, but vouches for as little as a damaged one. So does one
+//   that is known to be an older copy.
 // - A state is replaced by one of another birth, or a rival run, only once it is in a file of its
 // own.
 #pragma once
 
 #include <atomic>
 #include <map>
+#include <mutex>
 
 #include "replica/platform.hpp"
 #include "replica/state/ledger.hpp"
 #include "store/disk.hpp"
 #include "store/frames.hpp"
+#include "store/position.hpp"
 
 namespace vplc::store {
 
@@ -51,9 +54,10 @@ class Log {
   /// Reads the disk, and writes nothing yet. The file is rewritten once it is `slack_bytes` larger
   /// than eight times what it describes, or than three times and 32 MB. Throws for an unknown
   /// format version. A log that names no plant becomes that of `plant_id`, and one that names no
-  /// host that of `host_name`. With no `host_name`, it is read as its own host would.
+  /// host that of `host_name`. With no `host_name`, it is read as its own host would. `reached` is
+  /// a `position` that was noted elsewhere.
   explicit Log(Disk& disk, std::size_t slack_bytes = 8 << 20, std::string plant_id = "",
-               std::string host_name = "");
+               std::string host_name = "", Position reached = {});
 
   /// Null if nothing is known of the controller.
   [[nodiscard]] const Entry* find(std::uint32_t controller) const;
@@ -67,6 +71,10 @@ class Log {
   [[nodiscard]] bool was_of_another_host() const {
     return !found_host_.empty() && found_host_ != host_name_;
   }
+  /// It was opened behind the position that it had reached.
+  [[nodiscard]] bool was_put_back() const { return was_put_back_; }
+  /// As far as the disk has confirmed it. Safe from any thread.
+  [[nodiscard]] Position position() const;
   /// Safe from any thread.
   [[nodiscard]] bool has_set_aside() const { return has_set_aside_; }
   /// The level whose format the file had when it was read.
@@ -120,6 +128,10 @@ class Log {
   std::string found_id_;
   std::string found_host_;
   bool was_foreign_ = false;
+  bool was_put_back_ = false;
+  std::uint64_t log_id_ = 0;
+  mutable std::mutex position_mutex_;
+  Position position_;
   std::atomic<wire::LogOrigin> origin_ = wire::LogOrigin::unknown;
   Level found_level_ = Level::k0_7;
   std::atomic<Level> level_ = Level::k0_7;

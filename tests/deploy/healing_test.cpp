@@ -172,6 +172,17 @@ TEST(Healing, ADrainedHostKeepsItsSeatsAndGetsNoOthers) {
   EXPECT_EQ(site.hosts(), Names(first.begin(), first.end() - 1));
 }
 
+TEST(Healing, ANewcomerThatWasNeverUpIsNotAmongTheThreeThatItKeeps) {
+  Site site("abcd");
+  const std::uint32_t dead = site.line().seats[0];
+  const std::uint32_t newcomer = site.line().seats[3];
+  site.members.erase(newcomer);
+  site.kill(newcomer, 1s);
+  site.kill(dead);
+  ASSERT_TRUE(site.settle());
+  EXPECT_TRUE(site.line().seat_of(dead));
+}
+
 TEST(Healing, AMinorityChangesNothing) {
   Site site("abcdefghijkl");
   for (int rank = 1; rank <= 4; ++rank) site.kill(site.line().seats[rank]);

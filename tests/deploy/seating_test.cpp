@@ -31,9 +31,9 @@ struct Site {
         line(placement_of(plant, plant.controllers[0])) {}
 
   /// By way of a stored revision.
-  Reshaping deploy(const std::string& text) {
+  Reshaping deploy(const std::string& text, const Resizing& resizing = {}) {
     plant::Plant next = read_beside(plant, text, plant::every_controller);
-    Reshaping change = reshape(plant, {{"line", line}}, next);
+    Reshaping change = reshape(plant, {{"line", line}}, next, resizing);
     const Revision stored =
         decode_revision(encode(Revision{.description = text, .placements = change.placements}));
     line = stored.placements.at("line");
@@ -133,6 +133,34 @@ TEST(Seating, StockDevicesGetOneSpare) {
   site.deploy(describe("abcdef", device));
   EXPECT_THAT(site.line.preferred(), UnorderedElementsAre("a", "b", "c", "d"));
   EXPECT_EQ(Site(describe("abcdef", device)).line.seats.size(), 4);
+}
+
+const std::string kWitness = "[[host]]\nname = 'w'\naddress = '127.0.0.9:4100'\nwitness = true\n";
+
+TEST(Seating, AHealedControllerGetsAWitnessOrAHostThatIsAdded) {
+  Site site(describe("abcd"));
+  site.line = arrived_at(site.line, {"a", "b", "c"});
+  put(site.line, site.plant, site.plant.controllers[0]);
+  site.deploy(describe("abce"), {.healed = {"line"}});
+  EXPECT_THAT(site.line.preferred(), UnorderedElementsAre("a", "b", "c", "e"));
+
+  Site whole(describe("abcd"));
+  whole.deploy(kWitness + describe("abcd"), {.healed = {"line"}});
+  EXPECT_THAT(whole.line.preferred(), UnorderedElementsAre("a", "b", "c", "d", "w"));
+}
+
+TEST(Seating, AControllerThatIsAddedAgainGetsTheWitnessButNeverRunsOnIt) {
+  Site site(describe("abcd"));
+  site.plant = Site(kWitness + describe("abcd")).plant;
+  site.plant.controllers.clear();
+  site.deploy(kWitness + describe("abcd"));
+  EXPECT_THAT(site.line.preferred(), UnorderedElementsAre("a", "b", "c", "d", "w"));
+
+  Site lone(describe("z", "standbys = 0"));
+  lone.plant = Site(describe("x")).plant;
+  lone.plant.controllers.clear();
+  lone.deploy(kWitness + describe("xy", "standbys = 0"));
+  EXPECT_THAT(lone.line.preferred(), ElementsAre(testing::Ne("w")));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "deploy/rollout/drain.hpp"
 #include "plant/placement/placement.hpp"
 
 namespace vplc::deploy {
@@ -140,6 +141,20 @@ TEST(Turn, HostsThatAreAllToldToStopAllRestartAndAlwaysLeaveTwoSeats) {
       }
     }
   }
+}
+
+TEST(Turn, AWitnessIsNoStandby) {
+  Site site(5);
+  site.plant.hosts[4].witness = true;
+  site.hosts[0].reset();
+  site.hosts[1].reset();
+  site.seen = {
+      .state = client::State::protected_, .primary = 2, .standbys = {3}, .standbys_wanted = 2};
+  EXPECT_THAT(site.look(3).obstacle, HasSubstr("no standby"));
+  EXPECT_THAT(objection_to_draining(site.plant, site.status(), 3).value_or(""),
+              HasSubstr("h5 is only a witness"));
+  site.plant.hosts[4].witness = false;
+  EXPECT_EQ(objection_to_draining(site.plant, site.status(), 3), std::nullopt);
 }
 
 }  // namespace

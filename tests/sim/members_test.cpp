@@ -395,6 +395,29 @@ TEST(Members, NewcomersWithSlowDisksAreNoLostDisksAfterAPowerCut) {
   for (const std::uint32_t host : {3, 4}) EXPECT_FALSE(world.host(host).status(0).has_lost_memory);
 }
 
+TEST(Members, OneThatHasMissedAMoveIsNoWorseThanOneThatIsOff) {
+  for (std::uint64_t seed = 1; seed <= seeds(8); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Shape shape = kQuiet;
+    shape.coordinator = seed % 2 == 0;
+    shape.coordinators_standbys = 2;
+    Site site(shape, {0, 1, 2}, seed);
+    World& world = site.world;
+    world.excuse_deadlines();
+    site.crash({2});
+    site.reseater.uninformed = bit(2);
+    ASSERT_TRUE(site.reseater.move_to(seed % 4 != 3 ? Hosts{0, 2, 3, 4} : Hosts{0, 2, 3}));
+    site.start_only({2});
+    world.run_for(3s);
+    const wire::Epoch epoch = world.status(0).epoch;
+    world.run_for(1s);
+    EXPECT_EQ(world.status(0).epoch, epoch);
+    EXPECT_EQ(world.status(0).state, replica::RunState::protected_);
+    site.crash({world.primary(0).value()});
+    EXPECT_TRUE(world.run_until([&] { return world.primary(0).has_value(); }, 2s));
+  }
+}
+
 TEST(Members, DeadOnesAreReplacedOrDroppedDownToThree) {
   for (const bool has_couplers : {true, false}) {
     Shape shape = kQuiet;

@@ -85,6 +85,30 @@ TEST(LogOfAHost, OneThatNamesNoneBecomesThatOfItsNextHost) {
   EXPECT_TRUE(Log(disk, 0, "ab", "oven").was_of_another_host());
 }
 
+TEST(LogOfAHost, OneThatIsBehindItsNoteIsALostDisk) {
+  MemoryDisk disk;
+  Position reached;
+  std::optional<Bytes> copy;
+  for (Cycle cycle = 1; cycle <= 40; ++cycle) {
+    Log log(disk, 0, "ab", "press", reached);
+    EXPECT_FALSE(log.was_put_back());
+    copy = disk.file;
+    // A new level has it rewritten, and so it gets shorter.
+    if (cycle == 20) log.raise_level(kNewestLevel);
+    save(log, kPump, cycle, true);
+    reached = log.position();
+    MemoryDisk old;
+    old.file = copy;
+    const Log older(old, 0, "ab", "press", reached);
+    EXPECT_EQ(older.was_put_back(), cycle > 1);
+    EXPECT_FALSE(is_final(older, kPump));
+  }
+  EXPECT_GT(reached.generation, 1U);
+  MemoryDisk fresh;
+  Log(fresh, 0, "ab", "press").format();
+  EXPECT_EQ(Log(fresh, 0, "ab", "press", reached).origin(), wire::LogOrigin::formatted);
+}
+
 class LogTest : public testing::Test {
  protected:
   MemoryDisk disk_;
@@ -113,13 +137,18 @@ TEST_F(LogTest, NoTimeOfAWrongClockSpoilsIt) {
   EXPECT_EQ(cycle_of(Log(disk_), kPump), 2);
 }
 
+TEST_F(LogTest, OneWithNoSeatHasNothingToCatchUpWith) {
+  log_.note_recovery({});
+  ASSERT_FALSE(log_.flush());
+  EXPECT_EQ(Log(disk_).origin(), wire::LogOrigin::recovered);
+}
+
 TEST_F(LogTest, CountsAsFormattedOnlyOnceEverySeatHasCaughtUp) {
   const auto recovers_with = [&](const std::vector<std::uint32_t>& seated) {
     log_.note_recovery(seated);
     EXPECT_FALSE(log_.flush());
     return Log(disk_).origin() == wire::LogOrigin::recovered;
   };
-  EXPECT_FALSE(recovers_with({}));
   log_.put_start(kPump, {.started = kFirst, .memory = wire::Memory::whole});
   log_.put_start(kValve, {.started = kFirst, .memory = wire::Memory::lost});
   EXPECT_FALSE(recovers_with({kPump, kValve}));

@@ -214,6 +214,8 @@ class Installer {
   void reshape(const Revision& revision);
   /// Takes other seats under the revision that it has.
   void reseat();
+  /// For a host that cannot take a seat of that plant, but must still find the other hosts' seats.
+  void follow_without_new_seats(const std::shared_ptr<plant::Plant>& next);
   /// Before the first deploy: gives the controllers that it gains the programs that they run.
   void borrow_gained_programs(const Revision& revision, plant::Plant& next);
   /// As st::CodeSource.
@@ -267,6 +269,8 @@ class Installer {
   NameFinder names_;
   /// Only for `take_up_amendments`: the Noticeboard::stamp that it has got to.
   std::uint64_t amended_to_ = notices_.stamp();
+  /// The same for `follow_without_new_seats`.
+  std::uint64_t followed_to_ = 0;
   std::atomic<Instant> attended_until_ = Instant::min();
 
   /// Held while it fetches and compiles.

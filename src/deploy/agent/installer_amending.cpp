@@ -1,5 +1,6 @@
 // The part of Installer that follows amendments, which change seats within one revision.
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "client/client.hpp"
@@ -7,6 +8,7 @@
 #include "client/limits.hpp"
 #include "deploy/agent/installer.hpp"
 #include "deploy/heal/messages.hpp"
+#include "deploy/revision/layout.hpp"
 #include "deploy/revision/packing.hpp"
 #include "os/clock.hpp"
 
@@ -41,14 +43,33 @@ void Installer::take_up_amendments() {
     };
     if (seated_in(*next) != seated_in(*now) ||
         std::ranges::any_of(naming(news.amendments, host_name_), is_left_out)) {
-      reseat();
+      try {
+        reseat();
+      } catch (const std::exception&) {
+        if (std::exchange(followed_to_, news.stamp) != news.stamp) follow_without_new_seats(next);
+        throw;
+      }
     } else {
-      if (concerns(*next, self, amended)) host_->reshape(*next, self);
+      if (concerns(*next, self, amended)) host_->reshape(*next, self, true);
       const std::scoped_lock lock(mutex_);
       plant_ = next;
     }
   }
   amended_to_ = news.stamp;
+}
+
+void Installer::follow_without_new_seats(const std::shared_ptr<plant::Plant>& next) {
+  const std::vector<std::uint32_t> had = seated_in(*plant());
+  for (const std::uint32_t index : seated_in(*next)) {
+    if (std::ranges::count(had, index) > 0) continue;
+    Placement layout = layout_of(*next, next->controllers[index]);
+    std::ranges::replace(layout.seats, host_name_, std::string());
+    put(layout, *next, next->controllers[index]);
+  }
+  // It could not give up a seat, which its lanes must go on finding in the plant.
+  if (seated_in(*next) != had) return;
+  const std::scoped_lock lock(mutex_);
+  plant_ = next;
 }
 
 void Installer::reseat() {

@@ -27,6 +27,7 @@ constexpr Duration kLeastBetweenRounds = 20ms;
 /// longer than this holds up no other.
 constexpr std::ptrdiff_t kMostInTransit = 8;
 constexpr Duration kUsualTransit = 10s;
+constexpr Duration kTimeForDisk = 1s;
 /// It asks so many further hosts for room in one round.
 constexpr std::uint32_t kHostsInSearch = 32;
 
@@ -51,7 +52,8 @@ Healer::Healer(Installer& installer, std::string host_name, Teller tell)
       host_name_(std::move(host_name)),
       tell_(std::move(tell)),
       began_(os::now()),
-      lookout_(host_name_, notices_) {}
+      lookout_(host_name_, notices_),
+      saver_(kTimeForDisk, [this] { save(); }) {}
 
 std::jthread Healer::start() {
   if (may_be_amended(*installer_.plant())) round(false);
@@ -158,14 +160,25 @@ bool Healer::restate(const plant::Plant& plant, const Case& each) {
   return true;
 }
 
-void Healer::take_up() {
-  failure_.clear();
+void Healer::save() {
+  std::string failure;
   try {
     notices_.save();
   } catch (const std::runtime_error& error) {
-    // A disk that fails must not keep the controllers from healing.
-    failure_ = fmt::format("it cannot store the seats that healing has changed: {}", error.what());
+    failure = error.what();
   }
+  const std::scoped_lock lock(mutex_);
+  save_failure_ = std::move(failure);
+}
+
+void Healer::take_up() {
+  // A disk that fails or hangs must not keep the controllers from healing.
+  if (!notices_.is_saved()) saver_.run();
+  {
+    const std::scoped_lock lock(mutex_);
+    failure_ = saver_.stuck() ? "its disk hangs" : save_failure_;
+  }
+  if (!failure_.empty()) failure_.insert(0, "it cannot store the seats that healing has changed: ");
   try {
     installer_.take_up_amendments();
   } catch (const std::exception& error) {

@@ -7,6 +7,7 @@
 
 #include "client/status.hpp"
 #include "deploy/heal/lookout.hpp"
+#include "os/chore.hpp"
 
 namespace vplc::deploy {
 
@@ -51,6 +52,7 @@ class Healer {
   [[nodiscard]] std::set<std::uint32_t> neighbours_in(const plant::Plant& plant) const;
   void note_presence();
   void note_births(const plant::Plant& plant);
+  void save();
   /// Saves the notices, and gives the host its seats.
   void take_up();
   void renew_offer(const plant::Plant& plant, const Sightings& sightings);
@@ -101,6 +103,9 @@ class Healer {
   std::optional<Turn> turn_;
   Offer offer_;
   std::string alarm_;
+  std::string save_failure_;
+  /// It comes last, since it uses the rest until it has ended.
+  os::Chore saver_;
 };
 
 }  // namespace vplc::deploy

@@ -67,7 +67,7 @@ void Noticeboard::discard_void(const plant::Plant& plant) {
 }
 
 void Noticeboard::save() {
-  if (saved_ == stamp()) return;
+  if (is_saved()) return;
   const Notices all = since(0);
   replace_file(file_, pack(encode(all), Effort::least), os::sync_file);
   os::sync_folder(file_.parent_path());

@@ -1,6 +1,7 @@
 // What every host of a plant is to know for healing. Hosts copy it from each other, in any order.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "deploy/heal/amendment.hpp"
@@ -41,6 +42,7 @@ class Noticeboard {
   void discard_void(const plant::Plant& plant);
   /// Throws std::system_error.
   void save();
+  [[nodiscard]] bool is_saved() const { return saved_ == stamp(); }
 
   /// It changes with each notice, and no other process has the same.
   [[nodiscard]] std::uint64_t stamp() const;
@@ -62,8 +64,7 @@ class Noticeboard {
 
   const std::filesystem::path file_;
   const std::uint64_t first_stamp_;
-  /// Only for `save`.
-  std::uint64_t saved_ = 0;
+  std::atomic<std::uint64_t> saved_ = 0;
   mutable std::mutex mutex_;
   std::uint64_t stamp_ = first_stamp_;
   std::map<Key, Stamped<Amendment>> amendments_;

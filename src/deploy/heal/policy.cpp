@@ -112,6 +112,14 @@ class Judge {
     return posts_.size() - std::ranges::count(posts_, "", &Post::holder);
   }
 
+  /// A newcomer may never come up.
+  [[nodiscard]] std::size_t held_by_members() const {
+    return std::ranges::count_if(posts_, [&](const Post& post) {
+      return !post.holder.empty() &&
+             has_bit(*patient_.members, *controller_.seat_of(indexes_.at(post.holder)));
+    });
+  }
+
   /// How many of the other posts are held in that rack, by hosts that answer.
   [[nodiscard]] std::ptrdiff_t company_in(const std::string& rack, const Post& but) const {
     return std::ranges::count_if(posts_, [&](const Post& post) {
@@ -243,7 +251,8 @@ class Judge {
       if (!give(post, any)) {
         complain(lack_of(post.holder));
         // Three that all answer outlive one more death, and three of six do not.
-        if (held() <= kFewestSeats || plant_.hosts[host].witness) continue;
+        if (held_by_members() - (is_member ? 1 : 0) < kFewestSeats || plant_.hosts[host].witness)
+          continue;
         verdict_.change = with_holder(post, "");
         verdict_.change->message = fmt::format("is to give up its seat on {}", post.holder);
       }

@@ -60,16 +60,17 @@ Rebalancing plan_rebalancing(const Reshaping& change, const plant::Plant& from,
     for (const std::string& name : *names) unchanged.erase(name);
   }
   // An added host may be yet to be set up, and these need three hosts to outlive a death.
-  const auto must_wait = [&](const plant::Controller& each) {
-    return !change.changes_seats_live && !change.added_hosts.empty() && each.seats.size() == 3 &&
-           each.standbys > 0 && (each.io.segments.empty() || each.stop_on_standby_loss);
+  const auto must_wait = [&](const plant::Controller& each, const std::string& giver) {
+    return (!change.changes_seats_live || !giver.empty()) && !change.added_hosts.empty() &&
+           each.seats.size() == 3 && each.standbys > 0 &&
+           (each.io.segments.empty() || each.stop_on_standby_loss);
   };
   const auto share_out = [&](bool by_status) {
     return deploy::share_out(
         to, change.placements, hosts, [&](const std::string& name, const std::string& giver) {
           const auto found = unchanged.find(name);
           return found != unchanged.end() &&
-                 (!by_status || (!must_wait(from.controllers[found->second]) &&
+                 (!by_status || (!must_wait(from.controllers[found->second], giver) &&
                                  may_move(from, status, found->second, giver, Seats::open)));
         });
   };

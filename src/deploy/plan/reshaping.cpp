@@ -171,8 +171,13 @@ class Planner {
     const Names had = old.preferred();
     const auto stays = [&](const std::string& host) { return hosts_.contains(host); };
     const std::size_t open = had.size() - std::popcount(old.closed);
-    if (resizing_.healed.contains(controller.name) && fresh.pinned.empty() && old.pinned.empty() &&
-        open >= 3 && open <= fresh.seats.size() && std::ranges::all_of(had, stays))
+    // Healing fills its vacancies only once the new hosts are up, and never with a witness.
+    const bool gains_a_seat =
+        (old.closed == 0 && open < fresh.seats.size() && !plan_.added_hosts.empty()) ||
+        (old.closed == 0 && lacks_witness(controller, had));
+    if (resizing_.healed.contains(controller.name) && !gains_a_seat && fresh.pinned.empty() &&
+        old.pinned.empty() && open >= 3 && open <= fresh.seats.size() &&
+        std::ranges::all_of(had, stays))
       return timed(controller, old, fresh);
     Names hosts = fresh.pinned.empty() ? had : fresh.pinned;
     for (std::string& host : hosts) {
@@ -208,6 +213,14 @@ class Planner {
     return names;
   }
 
+  [[nodiscard]] bool lacks_witness(const plant::Controller& controller, const Names& hosts) const {
+    const auto is_witness = [&](const std::string& name) {
+      return hosts_.contains(name) && hosts_.at(name)->witness;
+    };
+    return controller.standbys > 0 && plant::has_witness(to_) &&
+           std::ranges::none_of(hosts, is_witness);
+  }
+
   /// No primary can take it anywhere, so other hosts than it had are a move.
   Placement returned(const plant::Controller& controller, const Placement& old,
                      const Placement& fresh) {
@@ -216,8 +229,14 @@ class Planner {
         std::ranges::all_of(had, [&](const auto& host) { return hosts_.contains(host); });
     const bool fits = fresh.pinned.empty() ? (had.size() > 1) == (fresh.seats.size() > 1)
                                            : std::ranges::is_permutation(had, fresh.pinned);
-    Placement next = has_hosts && fits ? timed(controller, old, fresh) : relocated(old, fresh);
-    if (!fresh.pinned.empty()) next.prefer(fresh.pinned);
+    Placement next =
+        has_hosts && fits ? timed(controller, old, fresh) : relocated(controller, old, fresh);
+    if (!fresh.pinned.empty()) {
+      next.prefer(fresh.pinned);
+    } else if (lacks_witness(controller, next.preferred())) {
+      // Its primary takes the witness in once it runs.
+      next = step_towards(next, with_witness(controller, next.preferred()), std::nullopt);
+    }
     if (!keeps_hosts(old, next.seats)) plan_.bereft.push_back(controller.name);
     return next;
   }
@@ -251,8 +270,8 @@ class Planner {
                               const Placement& fresh) {
     const bool is_new = !old_controllers_.contains(controller.name);
     const std::optional<Names> seats = succeed(placement, fresh);
-    Placement next =
-        seats ? continued(controller, placement, fresh, *seats) : relocated(placement, fresh);
+    Placement next = seats ? continued(controller, placement, fresh, *seats)
+                           : relocated(controller, placement, fresh);
     if ((is_new || !seats) && !keeps_hosts(placement, next.seats))
       plan_.bereft.push_back(controller.name);
     if (!is_new && !seats) {
@@ -284,9 +303,10 @@ class Planner {
   }
 
   /// The placement with the hosts that are pinned, or else with the best of those that it had.
-  Placement relocated(const Placement& old, Placement next) {
+  Placement relocated(const plant::Controller& controller, const Placement& old, Placement next) {
     Names hosts = next.pinned.empty() ? old.preferred() : next.pinned;
     std::erase_if(hosts, [&](const std::string& host) { return !hosts_.contains(host); });
+    if (next.pinned.empty()) hosts = with_witness(controller, hosts);
     while (hosts.size() < next.seats.size()) hosts.push_back(successor(hosts, {}));
     hosts.resize(next.seats.size());
     next.seats = hosts;

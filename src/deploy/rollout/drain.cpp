@@ -44,9 +44,12 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
     std::vector<std::string_view> closed;
     std::vector<std::string_view> cut_off;
     std::vector<std::string_view> unable;
+    std::vector<std::string_view> witnesses;
     for (const std::uint32_t other : controller.seats) {
       if (other == host) continue;
-      if (out[other]) {
+      if (plant.hosts[other].witness) {
+        witnesses.emplace_back(plant.hosts[other].name);
+      } else if (out[other]) {
         absent.emplace_back(plant.hosts[other].name);
       } else if (has_bit(controller.closed_seats, *controller.seat_of(other))) {
         closed.emplace_back(plant.hosts[other].name);
@@ -57,11 +60,11 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
       }
     }
     const std::size_t left = controller.seats.size() - absent.size() - closed.size() -
-                             cut_off.size() - unable.size() - 1;
+                             cut_off.size() - unable.size() - witnesses.size() - 1;
     // It may step down from two standbys to one.
     if (left > std::min(controller.standbys, 1U)) continue;
     return fmt::format(
-        "{} would have no {}{}{}{}{}", controller.name, left == 0 ? "host" : "standby",
+        "{} would have no {}{}{}{}{}{}", controller.name, left == 0 ? "host" : "standby",
         absent.empty() ? "" : fmt::format(", with {} down or draining", fmt::join(absent, ", ")),
         cut_off.empty()
             ? ""
@@ -69,7 +72,8 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
         unable.empty() ? "" : fmt::format(", with {} lacking its program", fmt::join(unable, ", ")),
         closed.empty() ? ""
                        : fmt::format(", since an interrupted deploy has closed its seat on {}",
-                                     fmt::join(closed, ", ")));
+                                     fmt::join(closed, ", ")),
+        witnesses.empty() ? "" : fmt::format(". {} is only a witness", witnesses.front()));
   }
   return std::nullopt;
 }

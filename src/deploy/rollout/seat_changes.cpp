@@ -7,6 +7,7 @@
 #include "deploy/plan/seating.hpp"
 #include "deploy/revision/layout.hpp"
 #include "os/clock.hpp"
+#include "plant/placement/placement.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -112,6 +113,39 @@ Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
     require_still_safe(proposal, now, Rollout(now, *proposal.rollout).settled_status());
   }
   return unmoved;
+}
+
+void await_first_standbys(const Proposal& proposal) {
+  const plant::Plant& plant = proposal.after;
+  std::vector<std::uint32_t> gaining = plant.all_controllers();
+  Duration patience = kPatience;
+  std::erase_if(gaining, [&](std::uint32_t index) {
+    const plant::Controller& next = plant.controllers[index];
+    const plant::Controller* const old = proposal.before.find_controller(next.id);
+    patience = std::max(patience, next.period * kPatientPeriods);
+    return old == nullptr || plant::usual_standbys(*old) > 0 || plant::usual_standbys(next) == 0;
+  });
+  if (gaining.empty() || proposal.options.stopped) return;
+  const client::Client client(plant, plant::Access::operate);
+  for (const Instant give_up = os::now() + patience;; std::this_thread::sleep_for(kLookEvery)) {
+    const client::PlantStatus status = client.status();
+    // One that does not run, or whose new hosts are not up yet, gets its standby later.
+    std::erase_if(gaining, [&](std::uint32_t index) {
+      const client::ControllerStatus& seen = status.controllers[index];
+      const auto could_stand_by = [&](std::uint32_t host) {
+        return host != seen.primary && status.hosts[host] && !status.hosts[host]->draining &&
+               !plant.hosts[host].witness;
+      };
+      return !seen.primary ||
+             std::ranges::none_of(plant.controllers[index].seats, could_stand_by) ||
+             (!seen.standbys.empty() && !seen.seats_changing);
+    });
+    if (gaining.empty()) return;
+    if (os::now() < give_up) continue;
+    throw std::runtime_error(
+        fmt::format("the revision is in effect, but {} has no standby yet. See `vplc status`",
+                    plant.controllers[gaining.front()].name));
+  }
 }
 
 void require_all_moved(const Unmoved& unmoved) {

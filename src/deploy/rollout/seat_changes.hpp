@@ -17,4 +17,8 @@ Unmoved change_seats(Proposal& proposal, const client::PlantStatus& status,
 /// Throws unless there are none.
 void require_all_moved(const Unmoved& unmoved);
 
+/// For the end of a deploy that gives running controllers their first standbys. Until a copy is
+/// there, a death would lose them. Throws std::runtime_error if that takes too long.
+void await_first_standbys(const Proposal& proposal);
+
 }  // namespace vplc::deploy

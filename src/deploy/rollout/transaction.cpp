@@ -107,6 +107,7 @@ class Transaction {
       require_no_fresh_faults(proposal_.before, earlier, proposal_.after, unchanged, changed_at_);
     if (options_.keep_revisions > 0) delete_old_revisions();
     require_all_moved(outcome_.unmoved);
+    await_first_standbys(proposal_);
     return outcome_.unproven.empty() ? Result::done : Result::only_recorded;
   } catch (const ArchiveDown& error) {
     // A full etcd still deletes, and nothing else can make room.

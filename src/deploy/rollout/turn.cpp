@@ -36,9 +36,12 @@ std::optional<std::string> obstacle(const plant::Plant& plant, client::PlantStat
     const plant::Controller& controller = plant.controllers[index];
     const client::ControllerStatus& seen = status.controllers[index];
     if (!may_run(seen) || !controller.seat_of(host)) continue;
-    const std::size_t serving = std::ranges::count_if(controller.seats, serves);
-    lacks_partner |= serving < controller.seats.size();
-    if (seen.standbys.size() < std::min<std::size_t>(seen.standbys_wanted, serving - 1)) {
+    lacks_partner |= !std::ranges::all_of(controller.seats, serves);
+    const std::size_t serving = std::ranges::count_if(controller.seats, [&](std::uint32_t each) {
+      return serves(each) && !plant.hosts[each].witness;
+    });
+    if (seen.standbys.size() <
+        std::min<std::size_t>(seen.standbys_wanted, std::max<std::size_t>(serving, 1) - 1)) {
       return fmt::format("{} has yet to get all its standbys", controller.name);
     }
     // Spare seats do not help: a new copy may take longer than a stopping host waits for it.

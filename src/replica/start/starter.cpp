@@ -129,9 +129,25 @@ void Starter::begin_afresh(Instant now, Duration grace) {
   grace_until_ = now + grace;
 }
 
+void Starter::give_up_removed_members() {
+  const Members& members = context_.members;
+  if (!members.are_known() || is_majority(members.present()) ||
+      storage_.revision() >= context_.editions.newest().provenance.reseated_in ||
+      context_.services.platform.is_behind(context_.spec.id))
+    return;
+  Members counted;
+  counted.arrange(context_.spec, {});
+  wire::Membership next = context_.membership();
+  // Any that a primary has made known since still come after it.
+  ++next.since.cycle;
+  next.members = counted.list();
+  storage_.take_up(next);
+}
+
 void Starter::restart(Request& request) {
   if (request_ != nullptr || recording()) return request.finish(Outcome::busy);
   request_ = &request;
+  if (request.force) give_up_removed_members();
   const Instant now = context_.now();
   begin_afresh(now, kRestartGrace);
   survey(now);

@@ -91,6 +91,9 @@ class Starter {
   [[nodiscard]] wire::Birth choose_birth() const;
   /// Whether this very request has restarted the controller before.
   [[nodiscard]] bool is_repeat() const;
+  /// Its log is from before a deploy took most of its members away, so none of those will answer.
+  /// It goes by the seats that the layout counts.
+  void give_up_removed_members();
   /// Forgets what it has heard, and ignores late answers.
   void begin_afresh(Instant now, Duration grace);
   void survey(Instant now);

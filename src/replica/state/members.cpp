@@ -23,6 +23,7 @@ void Members::arrange(const Spec& spec, const wire::Membership& known) {
   if (are_known_) {
     list_ = known.members;
     number_members(places);
+    have_outgrown_layout_ = (all() >> places.size()) != 0;
   } else {
     for (std::size_t seat = 0; seat < places.size(); ++seat) {
       if (!places[seat].counted) continue;

@@ -40,6 +40,9 @@ class Members {
   [[nodiscard]] bool are_as_wanted() const {
     return former_ == 0 && seats_ == wanted_ && seats_ == present_;
   }
+  /// Some came in while this host was away, and its layout has no number for them. It could not
+  /// answer those, so it takes no copy and no vote until it has a later one.
+  [[nodiscard]] bool have_outgrown_layout() const { return have_outgrown_layout_; }
   [[nodiscard]] const wire::Members& list() const { return list_; }
   /// The number of the host at that place in the list.
   [[nodiscard]] SeatIndex number_of(std::size_t place) const { return numbers_[place]; }
@@ -88,6 +91,7 @@ class Members {
   std::uint8_t laid_out_ = 0;
   bool change_live_ = false;
   bool are_known_ = false;
+  bool have_outgrown_layout_ = false;
   std::uint32_t layout_ = 0;
   std::uint32_t version_ = 0;
 };

@@ -62,6 +62,44 @@ class MembersTest(ReshapeCase):
         self.kill(primary)
         self.assert_steady_never_restarted()
 
+    def test_a_deploy_of_first_standbys_ends_only_once_one_has_a_copy(self):
+        self.lines["steady"] |= {"standbys": 0, "period": "500ms"}
+        self.describe()
+        self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
+        self.start("field", self.plant, "field")
+        self.wait_for_hosts()
+        self.primary_of("steady")
+        del self.lines["steady"]["standbys"]
+        self.deploy()
+        self.assertNotEqual(self.status_of("steady")["standbys"], [])
+
+    def test_a_lone_host_is_resumed_by_force_from_a_log_that_has_other_members(self):
+        self.start_apart()
+        self.hosts["d"] = 4
+        self.deploy()
+        self.servers["d"] = self.start("host", self.plant, "d")
+        self.wait_for(lambda: self.status()["hosts"]["d"]["up"], "d")
+        self.lines["steady"]["hosts"] = list("abd")
+        self.deploy()
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.wait_for(lambda: not self.status_of("steady").get("seats_changing"), "the move")
+        self.servers["a"].terminate()
+        self.servers["a"].wait()
+        log = self.folder / "data/a/retained.log"
+        old = log.read_bytes()
+        self.servers["a"] = self.start("host", self.plant, "a")
+        self.wait_until_whole()
+        self.lines["steady"] |= {"hosts": ["a"], "standbys": 0}
+        self.deploy()
+        self.kill("a")
+        log.write_bytes(old)
+        self.start("host", self.plant, "a")
+        self.wait_for_hosts()
+        self.run_vplc("resume", self.plant, "steady", statuses=(1,))
+        self.run_vplc("resume", self.plant, "steady", "--force")
+        self.assertEqual(self.read("steady", "Setpoint"), 7)
+
     def test_a_controller_that_comes_with_a_new_host_starts_and_takes_it_in(self):
         self.start_apart()
         self.hosts["d"] = 4

@@ -59,6 +59,18 @@ int fdatasync(int file) { return sync_in_time(SYS_fdatasync, file); }
 """
 
 
+def preloading(folder):
+    """Processes that start within it obey the files `hangs` and `hung` of that folder."""
+    library = folder / "hang.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", f'-DHANGS="{folder}/hangs"', f'-DHUNG="{folder}/hung"',
+         "-o", library, "-xc", "-"],
+        input=LIBRARY, text=True, check=True,
+    )
+    sanitizer = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    return mock.patch.dict(os.environ, LD_PRELOAD=str(library), ASAN_OPTIONS=sanitizer)
+
+
 class HungDiskTest(PlantCase):
     def write_plant(self):
         self.write_small_plant(
@@ -74,15 +86,8 @@ class HungDiskTest(PlantCase):
     def setUp(self):
         super().setUp()
         self.hangs, self.hung = self.folder / "hangs", self.folder / "hung"
-        library = self.folder / "hang.so"
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", f'-DHANGS="{self.hangs}"', f'-DHUNG="{self.hung}"',
-             "-o", library, "-xc", "-"],
-            input=LIBRARY, text=True, check=True,
-        )
         self.start("field", self.plant, "field")
-        sanitizer = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
-        with mock.patch.dict(os.environ, LD_PRELOAD=str(library), ASAN_OPTIONS=sanitizer):
+        with preloading(self.folder):
             self.hosts = {name: self.start("host", self.plant, name)
                           for name in ("host1", "host2", "host3")}
         self.wait_until_whole()

@@ -1,7 +1,11 @@
 """The files of a data folder count only for their own plant, host and run."""
 
+import base64
+import json
 import shutil
 
+from deploy.test_behind import AlarmEtcdCase
+from deploy.test_etcd_troubles import DIRECT
 from reshape.test_healing import HealingCase
 from reshape.test_replaced_hosts import HostsCase
 
@@ -84,3 +88,29 @@ class RebuildTest(HealingCase):
         self.wait_for_copy("steady", gone)
         self.assertNotIn("stand_ins", self.status_of("steady"))
         self.assertEqual(self.read("steady", "Setpoint"), 222)
+
+
+class SnapshotTest(AlarmEtcdCase):
+    def notes(self):
+        request = {"key": b"/vplc/mill/disk/", "range_end": b"/vplc/mill/disk0"}
+        body = json.dumps({key: base64.b64encode(text).decode() for key, text in request.items()})
+        with DIRECT.open(self.clients[0] + "/v3/kv/range", body.encode()) as answer:
+            return {each["value"] for each in json.load(answer).get("kvs", [])}
+
+    def test_disks_that_are_all_put_back_start_nothing(self):
+        self.stop_hosts()
+        data = self.folder / "data"
+        copy = shutil.copytree(data, self.folder / "copy")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("stop", self.plant, "steady")
+        earlier = self.notes()
+        self.wait_for(lambda: len(self.notes() - earlier) == 3, "a note of each host")
+        self.stop_hosts()
+        shutil.rmtree(data)
+        shutil.move(copy, data)
+        self.start_hosts()
+        self.wait_for_alarm("a", "its data folder was an older copy")
+        self.wait_for_state("lost")
+        refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
+        self.assertIn("--force", refused.stderr)
