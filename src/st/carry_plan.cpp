@@ -256,8 +256,9 @@ const CarryPlan& WarmRestarts::from(const std::string& layout, std::size_t image
   for (const Known* known = first_; known != nullptr; known = known->next) {
     if (known->key == key) return known->plan;
   }
-  CarryPlan plan = CarryPlan::between(layout, image_bytes, program_.layout(),
-                                      program_.initial_image().size(), Carry::retained_only);
+  CarryPlan plan =
+      CarryPlan::between(layout, image_bytes, program_.layout(), program_.initial_image().size(),
+                         Carry::retained_only, program_.initial_image());
   auto* const added = new Known{key, std::move(plan), first_};
   while (!first_.compare_exchange_weak(added->next, added)) {
   }
@@ -269,8 +270,9 @@ const CarryPlan& warm_restart(const Program& from, const Program& to) {
 }
 
 CarryPlan plan_online_change(const Program& from, const Program& to) {
-  CarryPlan plan = CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
-                                      to.initial_image().size(), Carry::everything);
+  CarryPlan plan =
+      CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
+                         to.initial_image().size(), Carry::everything, to.initial_image());
   plan.copy(kLostScans, kLostScans.offset);
   plan.copy_bits(kHaltMarkAt, kHaltMarkAt, kHaltMark);
   const Region inputs{to.inputs().offset, std::min(from.inputs().size, to.inputs().size)};
@@ -287,7 +289,7 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
   stop_left_drives(from, to, plan);
   if (from.links() == nullptr) return plan;
   end_links(*from.links(), to, plan);
-  if (to.links() != nullptr) carry_links(*from.links(), *to.links(), plan);
+  if (to.links() != nullptr) carry_links(from, to, plan);
   return plan;
 }
 

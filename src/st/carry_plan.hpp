@@ -49,9 +49,12 @@ class CarryPlan {
   /// Turns an old value into a new one. False if it did not survive as it was.
   using Conversion = std::function<bool(ByteView from, ByteSpan to)>;
 
-  /// Throws InputError if a layout is damaged, or does not fit its image's size.
+  /// Throws InputError if a layout is damaged, or does not fit its image's size. With the new
+  /// program's `initial` image, it also names the new instances that a carried reference would
+  /// miss.
   static CarryPlan between(const std::string& old_layout, std::size_t old_bytes,
-                           const std::string& new_layout, std::size_t new_bytes, Carry carry);
+                           const std::string& new_layout, std::size_t new_bytes, Carry carry,
+                           ByteView initial = {});
 
   void copy(Region from, std::uint32_t to);
   /// Copies those bits of one byte.

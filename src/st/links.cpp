@@ -9,6 +9,7 @@
 #include "base/bits.hpp"
 #include "base/error.hpp"
 #include "st/carry_plan.hpp"
+#include "st/declarations.hpp"
 #include "st/image/stored_layout.hpp"
 #include "st/types/type.hpp"
 #include "st/wrapped_program.hpp"
@@ -29,6 +30,55 @@ std::string text_of(const Type& type) {
     if (type.is(Kind::structure) && field.location.bit) text += "BIT";
   }
   return text;
+}
+
+/// What the elements of its arrays stand for. Empty if they are only numbered.
+std::string names_in(const Type& type) {
+  std::string text;
+  if (type.fields != nullptr) {
+    for (const Variable& field : *type.fields) text += names_in(*field.type);
+  }
+  if (!type.is(Kind::array)) return text;
+  std::set<std::pair<Integer, std::string>> names;
+  if (type.has_named_bounds) {
+    for (const Enumerator& each : type.indexed_by->enumerators) {
+      if (type.holds(each.value)) names.emplace(each.value, upper(each.name));
+    }
+  }
+  for (const auto& [index, name] : names) text += fmt::format(",{}={}", name, index);
+  return text + names_in(*type.element);
+}
+
+/// For each inlet of `from` whose variable goes on, its `own_key` under the name that it has in
+/// `to`.
+std::map<const Inlet*, std::uint64_t> keys_after_change(const Program& from, const Program& to) {
+  const auto namings = [](const Program& program) {
+    std::vector<Naming> all;
+    for (const Tag& tag : program.tags()) all.push_back(naming_of(tag));
+    return all;
+  };
+  const std::vector<Naming> before = namings(from);
+  const std::vector<Naming> after = namings(to);
+  const Successors successors = find_successors(before, after);
+  std::map<std::string, std::string> renamed;
+  for (std::size_t at = 0; at < before.size(); ++at) {
+    if (const std::optional<std::size_t> next = successors[at];
+        next && after[*next].name != before[at].name)
+      renamed[before[at].name] = after[*next].name;
+  }
+  std::map<const Inlet*, std::uint64_t> keys;
+  for (const Feed& feed : from.links()->feeds) {
+    for (const Inlet& inlet : feed.inlets) {
+      keys[&inlet] = inlet.own_key;
+      const std::string name = inlet.name + '.';
+      for (std::size_t end = 0; (end = name.find_first_of(".[", end + 1)) != name.npos;) {
+        if (const auto root = renamed.find(name.substr(0, end)); root != renamed.end())
+          keys[&inlet] =
+              link_key_of(root->second + inlet.name.substr(end), from.find_tag(inlet.name));
+      }
+    }
+  }
+  return keys;
 }
 
 std::string text_of(const LinkEnd& end) {
@@ -216,6 +266,16 @@ std::uint64_t link_key_of(std::string_view path, const Tag& tag) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+std::uint64_t named_key_of(const Program& program, std::string_view path, const Tag& tag) {
+  const std::string names = rules_of(program) >= Level::k0_9 ? names_in(*tag.type) : "";
+  const std::uint64_t key = link_key_of(path, tag);
+  return names.empty() ? key : XXH3_64bits_withSeed(names.data(), names.size(), key);
+}
+
+bool offers_key(const Program& sender, std::string_view path, const Tag& tag, std::uint64_t key) {
+  return key == link_key_of(path, tag) || key == named_key_of(sender, path, tag);
+}
+
 std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& program,
                                           Links links) {
   std::ranges::sort(links.outlets, {}, &Outlet::key);
@@ -251,17 +311,23 @@ void end_links(const Links& from, const Program& to, CarryPlan& plan) {
   }
 }
 
-void carry_links(const Links& from, const Links& to, CarryPlan& plan) {
-  for (const Feed& feed : to.feeds) {
-    for (const Feed& old : from.feeds) {
+void carry_links(const Program& from, const Program& to, CarryPlan& plan) {
+  if (from.links()->feeds.empty()) return;
+  const auto keys = keys_after_change(from, to);
+  for (const Feed& feed : to.links()->feeds) {
+    for (const Feed& old : from.links()->feeds) {
       const bool same_sender = old.sender == feed.sender;
       if (same_sender) plan.copy({old.note_at, kFeedNoteBytes}, feed.note_at);
       for (const Inlet& inlet : feed.inlets) {
-        const auto before = std::ranges::find(old.inlets, inlet.own_key, &Inlet::own_key);
+        const auto before = std::ranges::find(old.inlets, inlet.own_key,
+                                              [&](const Inlet& each) { return keys.at(&each); });
         if (before == old.inlets.end()) continue;
         if (same_sender && before->key == inlet.key)
           plan.copy({before->state_at, 1}, inlet.state_at);
-        carry_value(*before, inlet, plan);
+        // Otherwise the plan has moved each element with its name.
+        if (names_in(*from.find_tag_quickly(before->name).type) ==
+            names_in(*to.find_tag_quickly(inlet.name).type))
+          carry_value(*before, inlet, plan);
       }
     }
   }

@@ -104,6 +104,11 @@ LinkEnd link_end_of(const Tag& tag);
 std::string link_type_of(const Tag& tag);
 /// `path` is as the description has it, in any letter case.
 std::uint64_t link_key_of(std::string_view path, const Tag& tag);
+/// The key that a receiver asks for. From the rules of 0.9 on it also covers the names of the
+/// elements, if an enumeration bounds an array. A sender offers both keys.
+std::uint64_t named_key_of(const Program& program, std::string_view path, const Tag& tag);
+/// Whether a sender with that tag at `path` has a value for the key.
+bool offers_key(const Program& sender, std::string_view path, const Tag& tag, std::uint64_t key);
 
 /// The same program with a longer image and another fingerprint. Throws InputError if that image is
 /// too long.
@@ -111,8 +116,8 @@ std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& 
                                           Links links);
 /// What the retained variables and flags of links hold while those are not valid.
 std::vector<Piece> retained_while_unlinked(const Program& program, const Links& links);
-/// Adds what an online change keeps of the links that stay.
-void carry_links(const Links& from, const Links& to, CarryPlan& plan);
+/// Adds what an online change keeps of the links that stay. Both programs must have links.
+void carry_links(const Program& from, const Program& to, CarryPlan& plan);
 /// Adds what becomes of the links that go: their flags are FALSE, and their variables have their
 /// substitutes, as while they were not valid.
 void end_links(const Links& from, const Program& to, CarryPlan& plan);

@@ -335,6 +335,11 @@ const Module& declarations_of(const Program& program) {
   return compiled != nullptr ? compiled->module() : kNone;
 }
 
+Level rules_of(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->origin().options.dialect.rules : kNewestLevel;
+}
+
 const Origin& origin_of(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   if (compiled == nullptr) throw InputError("this host has not been able to load the program");

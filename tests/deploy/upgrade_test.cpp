@@ -29,6 +29,24 @@ TEST_F(Upgrade, ListsWhatIsRefusedOrChangedAndLetsADeployMendIt) {
               HasSubstr("this release refuses its old program"));
 }
 
+TEST_F(Upgrade, PlanForAPlantThatIsOffAsksOnlyAboutRetainedValues) {
+  const auto with = [&](const std::string& valves) {
+    write_file(
+        folder_ / "p.st",
+        "VAR_GLOBAL Count : INT; END_VAR FUNCTION_BLOCK Valve METHOD FB_init : BOOL VAR_INPUT "
+        "bInitRetains, bInCopyCode : BOOL; END_VAR Count := Count + 1; END_METHOD "
+        "END_FUNCTION_BLOCK PROGRAM P VAR " +
+            valves + " : Valve; END_VAR END_PROGRAM");
+    return described(R"(host = [{ name = "a", address = "127.0.0.1:4100" }]
+                        controller = [{ name = "k", period = "10ms", program = "p.st" }])");
+  };
+  const Revision earlier = revision_of_files(with("Inlet"));
+  const plant::Plant plant = with("Inlet, Drain");
+  const Revision next = revision_of_files(plant);
+  EXPECT_THAT(preview(plant, plant, earlier, next, {}).text, HasSubstr("stop the plant"));
+  EXPECT_TRUE(preview(plant, plant, earlier, next, {}, true).losses.empty());
+}
+
 TEST_F(Upgrade, PlanNamesAMeaningThatChangesThoughNoFileDoes) {
   write_file(folder_ / "bits.st",
              "{tool 'codesys'} PROGRAM P VAR d : DWORD; END_VAR\nd := SHL(d, 32);");

@@ -840,5 +840,46 @@ TEST(OnlineChange, AStartAsksBeforeItNarrowsTheCountOfAnyElement) {
   EXPECT_TRUE(plan.endangers(edit.before.image(), false));
 }
 
+TEST(OnlineChange, AsksBeforeAnInstanceMissesANewOneThatItsSetUpEnters) {
+  const auto edit = [](std::string_view valves, std::string_view section,
+                       std::string_view entries) {
+    return Edit(fmt::format(
+        "INTERFACE Part END_INTERFACE FUNCTION_BLOCK Valve IMPLEMENTS Part END_FUNCTION_BLOCK "
+        "FUNCTION_BLOCK Unit VAR {} : Valve; END_VAR VAR {} parts : ARRAY[1..4] OF Part; END_VAR "
+        "METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; END_VAR parts[1] := a; "
+        "{} "
+        "END_METHOD END_FUNCTION_BLOCK {}",
+        valves, section, entries, program_of("u : Unit;", "")));
+  };
+  const auto asks = ElementsAre(HasSubstr("u.parts[] keeps its value"));
+  EXPECT_THAT(edit("<<|b,>> a", "", "<<|parts[2] := b;>>").deploy(), asks);
+  EXPECT_THAT(edit("<<|b,>> a", "RETAIN", "<<|parts[2] := b;>>").restart(), asks);
+  EXPECT_THAT(edit("<<|b,>> a", "", "<<|parts[2] := b;>>").restart(), IsEmpty());
+  EXPECT_THAT(edit("<<|b,>> a", "", "").deploy(), IsEmpty());
+}
+
+TEST(OnlineChange, AsksBeforeItUndoesWhatASetUpCopiesOrWritesToARetainedValue) {
+  const auto source = [](std::string_view write, std::string_view instances) {
+    return fmt::format(
+        "{{tool 'twincat'}} VAR_GLOBAL RETAIN ids : ARRAY[1..4] OF INT; END_VAR FUNCTION_BLOCK "
+        "Valve "
+        "METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; id : INT; END_VAR {} "
+        "END_METHOD END_FUNCTION_BLOCK {}",
+        write, program_of(instances, ""));
+  };
+  for (const char* write :
+       {"ids[id] := id;", "MEMCPY(ADR(ids[id]), ADR(id), 2);", "MEMSET(ADR(ids[id]), 1, 2);"}) {
+    Edit added(source(write, "a : Valve(1); <<|b : Valve(2);>>"));
+    EXPECT_THAT(added.deploy(), ElementsAre(HasSubstr("ids[] keeps its value"))) << write;
+    EXPECT_THAT(added.restart(), ElementsAre(HasSubstr("do not retain it"))) << write;
+    for (const Level rules : {Level::k0_8, kNewestLevel}) {
+      Edit other(source(write, "<<|more : INT;>> a : Valve(1);"), {.dialect = {.rules = rules}},
+                 {});
+      EXPECT_THAT(other.deploy(), IsEmpty()) << write;
+      EXPECT_THAT(other.restart(), IsEmpty()) << write;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace vplc::st

@@ -5,6 +5,7 @@
 #include "st/prescan.hpp"
 #include "st/presses.hpp"
 #include "st/task_runs.hpp"
+#include "st/translate.hpp"
 
 namespace vplc::st {
 namespace {
@@ -438,6 +439,32 @@ TEST(TaskSlices, ARunThatFitsItsSliceIsNotCutByTheStepBudget) {
                 "INTERVAL := T#1s"));
   finish_run(machine);
   EXPECT_EQ(machine.get("Slow.Sum"), "1500000");
+}
+
+TEST(TaskSlices, AUnitWithManyLocalsAndLoopsNeedsLittleMoreCodeForItsPauses) {
+  std::string locals;
+  std::string loops;
+  for (int at = 0; at < 100; ++at) {
+    locals += fmt::format("v{} : DINT := {};", at, at);
+    if (at % 3 == 0)
+      loops +=
+          fmt::format("WHILE v{0} < n DO v{0} := v{0} + 1; F := F + v{1}; END_WHILE;", at, at / 2);
+  }
+  const std::string units =
+      fmt::format("FUNCTION F : DINT VAR_INPUT n : DINT; END_VAR VAR {} END_VAR {} END_FUNCTION ",
+                  locals, loops) +
+      program_of("Sum : DINT;", "Sum := F(300);");
+  const auto code_bytes = [&](std::string_view settings) {
+    const CProgram code = translate({{"main.st", two_tasks(units, settings)}}, {}).emitted.code;
+    return fmt::format("{}", fmt::join(code.units, "")).size();
+  };
+  const std::string_view quick = "INTERVAL := T#10ms";
+  ASSERT_LT(code_bytes(kSliced), 3 * code_bytes(quick));
+  Machine whole(two_tasks(units, quick));
+  whole.scan();
+  Machine sliced(two_tasks(units, kSliced));
+  EXPECT_GT(finish_run(sliced), 20);
+  EXPECT_EQ(sliced.get("Slow.Sum"), whole.get("Slow.Sum"));
 }
 
 TEST(TaskSlices, AHeldStretchHasTheWholeStepBudgetWhereverItBegins) {

@@ -124,7 +124,8 @@ struct Comparison {
   std::vector<st::RemovedStep> removed_steps;
 };
 
-Comparison describe_programs(const st::Program& from, const st::Program& to, bool ends_run) {
+Comparison describe_programs(const st::Program& from, const st::Program& to, bool ends_run,
+                             bool is_off) {
   const st::CarryPlan plan = st::plan_online_change(from, to);
   Comparison found{describe_rules(from, to) + describe_variables(from, to), plan.risks(),
                    plan.removed_steps()};
@@ -133,7 +134,8 @@ Comparison describe_programs(const st::Program& from, const st::Program& to, boo
         "  ~ the axis {} gets other addresses, so it stops and needs a reset if it has power\n",
         axis);
   }
-  if (ends_run) {
+  if (is_off) found.risks.clear();
+  if (ends_run || is_off) {
     for (const std::string& risk : st::warm_restart(from, to).risks()) {
       if (std::ranges::count(found.risks, risk) == 0) found.risks.push_back(risk);
     }
@@ -151,7 +153,7 @@ std::string heading(const std::vector<std::string>& names) {
 }  // namespace
 
 Preview preview(const plant::Plant& earlier, const plant::Plant& plant, const Revision& from,
-                const Revision& to, const std::vector<std::string>& rebuilt) {
+                const Revision& to, const std::vector<std::string>& rebuilt, bool is_off) {
   std::vector<std::uint32_t> changed;
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     const auto next = to.controllers.find(plant.controllers[index].name);
@@ -190,7 +192,7 @@ Preview preview(const plant::Plant& earlier, const plant::Plant& plant, const Re
     const st::Program& old = *before.at(name);
     const bool ends_run = std::ranges::count(rebuilt, name) > 0;
     const auto [entry, fresh] = known.try_emplace({&old, after.get(), ends_run});
-    if (fresh) entry->second = describe_programs(old, *after, ends_run);
+    if (fresh) entry->second = describe_programs(old, *after, ends_run, is_off);
     for (const std::string& risk : entry->second.risks) whole.losses[name].insert(risk);
     whole.programs[name] = {before.at(name), after};
     whole.removed_steps[name] = entry->second.removed_steps;

@@ -20,8 +20,9 @@ struct Preview {
 };
 
 /// Compiles both sides of every change. Throws InputError if the new side does not compile.
-/// The runs of the `rebuilt` controllers end, so those keep only what is retained.
+/// The runs of the `rebuilt` controllers end, so those keep only what is retained. If the plant
+/// `is_off`, no program changes while it runs.
 Preview preview(const plant::Plant& earlier, const plant::Plant& plant, const Revision& from,
-                const Revision& to, const std::vector<std::string>& rebuilt);
+                const Revision& to, const std::vector<std::string>& rebuilt, bool is_off = false);
 
 }  // namespace vplc::deploy

@@ -27,7 +27,7 @@ struct Side {
   const st::Program& program;
 
   [[nodiscard]] std::uint64_t key_of(const IncomingLink& link) const {
-    return st::link_key_of(link.from, program.find_tag(link.to));
+    return st::named_key_of(program, link.from, program.find_tag(link.to));
   }
   [[nodiscard]] bool lacks(const IncomingLink& link, const Side& its_side) const {
     return std::ranges::none_of(links, [&](const IncomingLink& own) {
@@ -37,7 +37,8 @@ struct Side {
   /// Whether a change from this side carries a value into the link's variable.
   [[nodiscard]] bool has_variable_of(const IncomingLink& link, const Side& its_side) const {
     try {
-      return key_of(link) == its_side.key_of(link);
+      return st::link_type_of(program.find_tag(link.to)) ==
+             st::link_type_of(its_side.program.find_tag(link.to));
     } catch (const InputError&) {
       return false;
     }
@@ -45,7 +46,7 @@ struct Side {
 };
 
 bool offers(const st::Program& sender, const IncomingLink& link, const Side& receiver) try {
-  return st::link_key_of(link.from, sender.find_tag(link.from)) == receiver.key_of(link);
+  return st::offers_key(sender, link.from, sender.find_tag(link.from), receiver.key_of(link));
 } catch (const InputError&) {
   return false;
 }

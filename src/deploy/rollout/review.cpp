@@ -162,7 +162,8 @@ bool review(Proposal& proposal) {
   // A new controller has no program to compare with.
   for (const std::string& name : change.added) with_added.value().take(wanted, name);
   const Revision& running = with_added ? *with_added : proposal.running;
-  Preview shown = preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt);
+  Preview shown = preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt,
+                          proposal.options.stopped);
   const std::string active_step = review_steps(*proposal.rollout, shown);
   std::string text = change.text + shown.text + describe_new_meanings(proposal);
   if (proposal.recovery) text.insert(0, proposal.recovery->text());

@@ -36,6 +36,7 @@ EmittedProgram Emitter::emit() {
       size, plan_.scratch, options_.step_budget, routine_.most_steps > options_.step_budget,
       embedded::abi_h, embedded::prelude_h, embedded::maths_h, embedded::text_h,
       embedded::calendar_h, types_.definitions());
+  if (options_.dialect.rules >= Level::k0_9) header += embedded::rounding_h;
   if (module_.has_references || !module_.start.body.empty()) {
     header += fmt::format("#define LOANS_END {}\n#define START_FLAG {}\n{}", loans_end_, kStartFlag,
                           embedded::references_h);
@@ -113,6 +114,7 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
   pou_ = &pou;
   routine_ = {.frame_end = first_frame_};
   outlining_ = size_of(pou.body) > kLargestBody;
+  keeps_locals_in_scratch_ = outlining_ || (slicing_ && has_costly_pauses(pou));
   wire_plan_ = outlining_ ? plan_wires(pou, kLargestBody / 2) : WirePlan();
   for (const auto& [callee, position] : pou.callees()) {
     routine_.frame_end = std::max(routine_.frame_end, routine_of(*callee).frame_end);
@@ -168,7 +170,7 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
     part_arguments_ += ", " + parameter;
     return declaration;
   }
-  const bool in_register = type.is_scalar() && !outlining_ && !variable.address_taken;
+  const bool in_register = type.is_scalar() && !keeps_locals_in_scratch_ && !variable.address_taken;
   const Place& local = locals_[&variable] = in_register         ? register_place(type)
                                             : is_lent(variable) ? loan(type)
                                                                 : scratch(type);

@@ -205,6 +205,8 @@ class Emitter {
   [[nodiscard]] bool can_pause(const Pou& pou) const;
   /// In the form that the present code calls.
   [[nodiscard]] const Routine& routine_of(const Pou& callee) const;
+  /// Whether saving its locals at each place where it can pause would take the C compiler too long.
+  [[nodiscard]] bool has_costly_pauses(const Pou& pou) const;
   void emit_long_tasks();
   void emit_pausing(const Pou& pou);
   /// These go around a C function. The second takes what the first gave, and returns its opening.
@@ -348,6 +350,7 @@ class Emitter {
   std::set<std::size_t> callees_;
   /// Whether its statements are being divided among functions, and what each of those is passed.
   bool outlining_ = false;
+  bool keeps_locals_in_scratch_ = false;
   std::string part_parameters_;
   std::string part_arguments_;
   WirePlan wire_plan_;

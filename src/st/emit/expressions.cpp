@@ -115,7 +115,7 @@ std::string Emitter::copied(const Expression& source, bool is_held) {
 
 std::string Emitter::intrinsic(const Expression& source) {
   const std::string c_type = types_.value(*source.type);
-  std::string arguments;
+  std::vector<std::string> given;
   for (auto operand = source.operands.begin(); operand != source.operands.end(); ++operand) {
     const bool may_change = !operand->is_constant() && !operand->type->is(Kind::open_array) &&
                             std::any_of(operand + 1, source.operands.end(),
@@ -123,9 +123,15 @@ std::string Emitter::intrinsic(const Expression& source) {
     // A pause would put its bits into the image.
     const bool shows_bits = source.name == "SWAP_BYTES" || (slicing_ && may_change);
     std::string text = shows_bits ? value(*operand) : unsettled_value(*operand);
-    arguments += ", " + (may_change ? hold(text, *operand->type) : text);
+    given.push_back(may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
+  const std::string arguments =
+      fmt::format("{}{}", given.empty() ? "" : ", ", fmt::join(given, ", "));
+  const bool fills = source.name == "LOGIX__FILL";
+  if ((fills || source.name == "LOGIX__COPY") && options_.dialect.rules >= Level::k0_9 &&
+      !module_.start.body.empty() && starting_.contains(pou_))
+    line("if ({1} > 0) TELL(wrote, m[(u32){0}], {1});", given[fills ? 1 : 0], given[2]);
   routine_.work += extra_work(source);
   if (source.name == "FIRST_WORD" || source.name == "DURATION_WORDS" ||
       source.name == "JOINED_DIGITS")

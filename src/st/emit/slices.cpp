@@ -27,6 +27,24 @@ void find_calls(const Block& body, std::vector<const Pou*>& callees) {
   }
 }
 
+std::uint64_t count_calls(const Expression& value) {
+  std::uint64_t count = value.op == Op::call ? 1 : 0;
+  for (const Expression& operand : value.operands) count += count_calls(operand);
+  return count;
+}
+
+/// Loops and calls, which are the places where a unit may pause.
+std::uint64_t count_pauses(const Block& body) {
+  std::uint64_t count = 0;
+  for (const Statement& statement : body) {
+    count += statement.body.empty() ? 0 : 1 + count_pauses(statement.body);
+    for (const Expression& operand : statement.operands) count += count_calls(operand);
+    for (const Branch& branch : statement.branches)
+      count += count_pauses(branch.body) + (branch.condition ? count_calls(*branch.condition) : 0);
+  }
+  return count;
+}
+
 }  // namespace
 
 std::uint64_t Emitter::extra_work(const Expression& intrinsic) {
@@ -46,6 +64,16 @@ bool Emitter::can_pause(const Pou& pou) const {
 
 const Emitter::Routine& Emitter::routine_of(const Pou& callee) const {
   return slicing_ && can_pause(callee) ? pausing_.at(&callee) : routines_.at(&callee);
+}
+
+bool Emitter::has_costly_pauses(const Pou& pou) const {
+  // gcc needs about half a second for so many.
+  constexpr std::uint64_t kMostSavedLocals = 400;
+  const auto is_saved = [](const Variable& each) {
+    return each.storage == Storage::local && each.type->is_scalar();
+  };
+  return options_.dialect.rules >= Level::k0_9 &&
+         std::ranges::count_if(pou.variables, is_saved) * count_pauses(pou.body) > kMostSavedLocals;
 }
 
 void Emitter::emit_long_tasks() {

@@ -32,12 +32,13 @@ class Carrier {
         new_bytes_(new_bytes),
         carry_(carry),
         same_layout_(same_layout) {
-    if (carry == Carry::everything && !same_layout_) {
+    if (same_layout_) return;
+    if (carry == Carry::everything) {
       lasting_in_outs_ =
           new_layout.value("/declared/lasting_in_outs"_json_pointer, lasting_in_outs_);
-      old_writes_ = old_layout.value("outside_writes", OutsideWrites());
-      added_writes_ = new_layout.value("outside_writes", OutsideWrites());
     }
+    old_writes_ = old_layout.value("outside_writes", OutsideWrites());
+    added_writes_ = new_layout.value("outside_writes", OutsideWrites());
   }
 
   /// Each value that both layouts have, before and after. The layouts must outlive the result.
@@ -115,17 +116,40 @@ class Carrier {
   /// Call after `variables`. The vendors run the FB_init of a new instance on the live variables.
   /// Here it has run on the initial ones, and the old values would undo what it did.
   void check_added_instances() {
+    if (carry_ != Carry::everything && !kept_by_end_.empty()) {
+      // An instance that is not retained is no new one for that.
+      Carrier all(old_layout_, old_bytes_, new_layout_, new_bytes_, Carry::everything);
+      all.variables();
+      earlier_writes_ = std::move(all.earlier_writes_);
+    }
     for (const auto& [instance, writes] : added_writes_) {
       for (const auto& [offset, size] : writes) {
         const std::string* const undone = undoes(instance, {offset, size});
         if (undone == nullptr) continue;
-        plan.lose(fmt::format(
-            "{} keeps its value, so what the set-up of a new instance (FB_init) writes to it is "
-            "lost: write it in the instance's first call instead, or stop the plant for this "
-            "change",
-            *undone));
+        lose_set_up(*undone);
         break;
       }
+    }
+  }
+
+  /// The same for an instance that enters a new one in a list of its own, or is given it to keep.
+  void check_entered_instances(ByteView initial) {
+    if (same_layout_ || initial.empty()) return;
+    std::optional<std::vector<Move>> back;
+    std::map<std::string, ReferenceTargets> by_type;
+    for (const auto& [from, to, name] : references_) {
+      const auto target = static_cast<std::size_t>(
+          load(any_pointer_type(), initial.subspan(write(to).offset)).integer);
+      const bool is_to_instance =
+          to.type.contains("target") &&
+          (!to.type.contains("target_shape") ||
+           has_block(new_layout_, upper(to.type["target_shape"].get<std::string>())));
+      if (target == 0 || name.empty() || !is_to_instance) continue;
+      if (!back) back = moves_between(new_layout_, new_bytes_, old_layout_, old_bytes_);
+      const auto origins =
+          by_type.try_emplace(from.type.dump() + to.type.dump(), to.type, from.type, *back, false)
+              .first;
+      if (!origins->second.follow(target)) lose_set_up(name);
     }
   }
 
@@ -175,6 +199,13 @@ class Carrier {
  private:
   static LocatedMoves::Entry entry_of(const json& variable, const json& types) {
     return {variable, types.at(variable.at("type").get<std::size_t>()), types};
+  }
+
+  void lose_set_up(const std::string& name) {
+    plan.lose(fmt::format(
+        "{} keeps its value, so what the set-up of a new instance (FB_init) writes to it is "
+        "lost: write it in the instance's first call instead, or {}",
+        name, carry_ == Carry::everything ? "stop the plant for this change" : "do not retain it"));
   }
 
   void note_doubt(const std::string& unit) {
@@ -415,8 +446,16 @@ class Carrier {
   }
 
   void note_instance(const Item& from, const Item& to) {
-    const auto old = old_writes_.find({from.offset, from.type.at("size")});
-    if (old != old_writes_.end()) earlier_writes_[{to.offset, to.type.at("size")}] = old->second;
+    if (added_writes_.empty()) return;
+    const OutsideWrites::key_type instance{to.offset, to.type.at("size")};
+    const auto complete = "/declared/notes_copies"_json_pointer;
+    // An earlier layout may lack writes that the same set-up made then too.
+    if (!old_layout_.contains(complete) && (new_layout_.contains(complete) || lacks_notes())) {
+      earlier_writes_[instance] = {{0, static_cast<std::uint32_t>(old_bytes_)}};
+    } else if (const auto old = old_writes_.find({from.offset, from.type.at("size")});
+               old != old_writes_.end()) {
+      earlier_writes_[instance] = old->second;
+    }
   }
 
   /// The name of a carried value there which the set-up of that instance did not write before too,
@@ -838,7 +877,8 @@ class Carrier {
 }  // namespace
 
 CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_bytes,
-                             const std::string& new_layout, std::size_t new_bytes, Carry carry) {
+                             const std::string& new_layout, std::size_t new_bytes, Carry carry,
+                             ByteView initial) {
   try {
     json from = json::parse(old_layout);
     json to = json::parse(new_layout);
@@ -861,6 +901,7 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     if (carry == Carry::retained_only) carrier.replaced = std::move(unlinked);
     carrier.variables();
     carrier.check_added_instances();
+    carrier.check_entered_instances(initial);
     if (carry == Carry::everything) {
       carry_scan_count(from, to, carrier.plan);
       std::vector<RemovedStep> steps = find_removed_steps(from, carrier.kept_steps);

@@ -50,12 +50,6 @@ std::string family_of(const Lineage& type) {
   return type.is_standard.value_or(is_timer) ? family : "";
 }
 
-bool has_block(const json& layout, const std::string& name) {
-  const auto blocks = "/declared/blocks"_json_pointer;
-  return layout.contains(blocks) &&
-         std::count(layout[blocks].begin(), layout[blocks].end(), name) > 0;
-}
-
 /// The blocks and PROGRAMs.
 std::set<std::string> units_of(const json& layout) {
   auto units = layout.value("/declared/blocks"_json_pointer, std::set<std::string>());
@@ -152,6 +146,12 @@ std::vector<std::string> list_blocks(const Module& module) {
     if (is_logix_instruction(type)) names.push_back(upper(type.name));
   }
   return names;
+}
+
+bool has_block(const json& layout, const std::string& name) {
+  const auto blocks = "/declared/blocks"_json_pointer;
+  return layout.contains(blocks) &&
+         std::count(layout[blocks].begin(), layout[blocks].end(), name) > 0;
 }
 
 bool is_own_block(const json& type, const json& layout) {

@@ -38,7 +38,8 @@ bool is_logix_instruction(const Type& type);
 /// The types whose members are the state of some code: the program's own blocks, and those
 /// instructions. In capitals.
 std::vector<std::string> list_blocks(const Module& module);
-/// Whether this type of an unfolded layout is one of those.
+/// Whether a layout lists that name among those, and whether this type of it is one.
+bool has_block(const nlohmann::json& layout, const std::string& name);
 bool is_own_block(const nlohmann::json& type, const nlohmann::json& layout);
 
 /// The path of a unit's located or static variable has the unit's name. This gives those of

@@ -211,6 +211,8 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   if (!of_blocks.empty()) identifying += declared.dump();
   declared["notes"] = writer.notes;
   declared["scratch"] = scratch;
+  // Whether `outside_writes` has those of MEMCPY and its like.
+  if (options.dialect.rules >= Level::k0_9) declared["notes_copies"] = true;
   if (module.keeps_addresses) {
     declared["keeps_addresses"] = true;
     const auto retains = [](const Tag& tag) {
