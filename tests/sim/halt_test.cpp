@@ -83,6 +83,22 @@ TEST(Halts, TheWaitForAStandbyMakesOutputsSafeWhateverTheirWatchdog) {
   }
 }
 
+TEST(Halts, TwoCopiesThatAreCutFromEachOtherGoSafeAndTakeAStop) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant(kNeedsStandby, with_long_watchdogs(seed));
+    plant.world.excuse_deadlines();
+    plant.world.cut(seed % 3 == 2 ? plant.world.between_hosts(0, 1)
+                                  : plant.world.from_to(seed % 3, 1 - seed % 3),
+                    1min);
+    plant.world.run_for(500ms + plant.periods(10));
+    EXPECT_TRUE(plant.machine().safe());
+    EXPECT_LT(plant.world.status(0).epoch, wire::Epoch{200});
+    EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 1, RunCommand::stop), Outcome::timed_out);
+    EXPECT_TRUE(halts_of(plant).by_operator);
+  }
+}
+
 TEST(Halts, AShutdownInTheWaitForAStandbyMakesOutputsSafe) {
   Scenario plant(kNeedsStandby, with_long_watchdogs());
   plant.world.excuse_deadlines();

@@ -53,6 +53,25 @@ TEST(ProgramTime, ItStandsStillWhileNoCopyRunsAndGoesOnThroughAStall) {
   EXPECT_GE(counted_over(200ms), 200ms);
 }
 
+TEST(ProgramTime, ItGoesOnInAWaitForAStandbyForAsLongAsOutputsAreHeld) {
+  const Shape shape{.hosts = 2, .clients = 0, .stop_on_standby_loss = true};
+  sim::Setup setup = small_plant(shape, 1);
+  for (CouplerMap& coupler : setup.plant.controllers[0].io.couplers) coupler.watchdog = 1min;
+  Scenario plant(shape, setup);
+  plant.world.excuse_deadlines();
+  const auto counted_over = [&](Duration freeze) {
+    const Duration before = elapsed(plant);
+    plant.host(1 - plant.world.primary(0).value_or(0)).freeze(freeze);
+    plant.world.run_for(freeze);
+    EXPECT_TRUE(plant.becomes_healthy());
+    return elapsed(plant) - before;
+  };
+  EXPECT_GE(counted_over(400ms), 400ms);
+  const Duration long_wait = counted_over(3s);
+  EXPECT_GE(long_wait, 450ms);
+  EXPECT_LT(long_wait, 700ms);
+}
+
 TEST(RunStart, ASeatSaysWhetherItRestoredAStateAndWhetherTheProgramHasRunSince) {
   Scenario plant({.hosts = 1, .clients = 0});
   plant.world.excuse_deadlines();

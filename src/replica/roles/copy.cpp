@@ -80,6 +80,7 @@ void Copy::advance(ScanId scan) {
 }
 
 void Copy::rebase(Epoch new_base) {
+  if (new_base == Epoch::none || wire::seat_of(new_base) != context.spec.seat) lone_wait = {};
   base = new_base;
   place = {};
 }

@@ -232,6 +232,20 @@ struct Copy {
   Cycle tested_cycle = 0;
   /// The scan that it last took into a claim, without a word to its primary.
   Cycle unacknowledged = 0;
+
+  /// The wait of a primary that may not run alone. It goes on through this copy's epochs, and ends
+  /// once the copy has a standby or is one.
+  struct LoneWait {
+    Instant since = kNever;
+    std::uint32_t epochs = 0;
+    /// Until then a coupler may hold the outputs of the last scan that ran.
+    Instant outputs_held_until = Instant::min();
+
+    void end() {
+      since = kNever;
+      epochs = 0;
+    }
+  } lone_wait;
 };
 
 }  // namespace vplc::replica

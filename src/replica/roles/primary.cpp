@@ -19,6 +19,8 @@ constexpr Duration kLongestPairing = 300ms;
 constexpr Duration kDepartureRetry = 20ms;
 /// By then a device with the default `watchdog` has tripped.
 constexpr Cycle kScansOfPressing = 5;
+/// A heir that has only stalled may claim once as it wakes, and is then heard.
+constexpr std::uint32_t kEpochsOfADuel = 3;
 
 /// As after a takeover or a stall, and not after the usual wait for inputs or for other scans.
 bool is_too_late_for_slices(const Copy& copy, Instant now) {
@@ -66,6 +68,17 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   return copy;
 }
 
+/// For how long some coupler keeps its outputs in a wait for a standby.
+Duration longest_hold(const Copy& copy) {
+  Duration longest{};
+  for (const std::size_t coupler :
+       Bits(copy.context.edition_of(copy.ledger()).couplers & copy.context.spec.io.all())) {
+    const CouplerMap& map = copy.context.spec.io.couplers[coupler];
+    if (map.outputs.size > 0) longest = std::max(longest, map.watchdog);
+  }
+  return std::min(longest, copy.context.timing.abandonment);
+}
+
 /// The hosts that could store its state.
 int count_keepers(const Context& context) {
   int count = 0;
@@ -104,7 +117,27 @@ Primary::Primary(Copy& copy, Turn turn)
   }
   scans_ahead_ = std::exchange(copy.heir_is_level, false) && copy.agreed == copy.roster() &&
                  copy.due <= began_ && copy.samples.posts_at(inherited_) != 0;
+  go_on_waiting(turn);
   proceed(began_);
+}
+
+/// Two copies that are cut from each other release nothing, so each can always win the next claim
+/// against the other. A seal ends that, since the voters then turn the other away.
+void Primary::go_on_waiting(Turn turn) {
+  Copy::LoneWait& wait = copy_.lone_wait;
+  if (!awaits_standby()) return wait.end();
+  if (wait.epochs++ == 0) {
+    wait.since = began_;
+    wait.outputs_held_until = Instant::min();
+    // A stock device is given its safe values by the first scan that runs no program.
+    if (turn != Turn::stay && !copy_.ledger().halted() && copy_.context.devices == nullptr)
+      wait.outputs_held_until = began_ + longest_hold(copy_);
+  }
+  if (wait.epochs >= kEpochsOfADuel) group_.seal(began_);
+}
+
+Instant Primary::waits_since() const {
+  return std::min(began_, copy_.lone_wait.since);
 }
 
 void Primary::submit(Request& request) {
@@ -122,7 +155,7 @@ bool Primary::may_scan(Instant now) const {
   // Most standbys are back at once. A longer wait has scans that run no program, so that clients
   // are served, ages go on and outputs go safe.
   return now >= first_scan_by_ &&
-         (!awaits_standby() || now >= began_ + copy_.context.timing.heirs_wait) &&
+         (!awaits_standby() || now >= waits_since() + copy_.context.timing.heirs_wait) &&
          copy_.may_scan_alone();
 }
 
@@ -135,7 +168,7 @@ bool Primary::awaits_standby() const {
 bool Primary::may_halt_alone(Instant now) const {
   const Ledger& ledger = copy_.ledger();
   return group_.sealed() && ledger.halted() &&
-         (!ledger.awaits_inputs() || now >= began_ + copy_.context.timing.abandonment);
+         (!ledger.awaits_inputs() || now >= waits_since() + copy_.context.timing.abandonment);
 }
 
 /// Inputs would be too old for the outputs, or lapse, only because no scan has asked for them.
@@ -315,13 +348,16 @@ Turn Primary::scan() {
     work_bytes_ += std::exchange(change_bytes_, 0);
   if (work_bytes_ != 0) group_.warn_of_work(std::exchange(work_bytes_, 0));
   const bool was_running = !copy_.ledger().halted();
+  const bool holds_outputs =
+      (is_idle || !was_running) && began < copy_.lone_wait.outputs_held_until;
   std::optional<wire::Members> members;
   if (usher_.is_needed() && secure_ && !final)
     members = usher_.next_members(has_unsaved_writes(), began);
   // Never twice in a row, or a lane that is always late would starve the slow tasks.
   hurried_ = !hurried_ && is_too_late_for_slices(copy_, began);
-  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle, joining, secure_, members, hurried_},
-                     began);
+  unsent_ =
+      run_scan(copy_, clients_,
+               {roster, final, is_idle, joining, secure_, members, hurried_, holds_outputs}, began);
   if (!unsent_) return Turn::give_up;
   stop_in_doubt_ = was_running && copy_.ledger().stopped == kStoppedByOperator;
   // A rival that has no voters yet can win none, so only the first roster counts.
@@ -620,7 +656,10 @@ Turn Primary::on_ack(const wire::Ack& ack, Instant arrived) {
   const Feed* feed = group_.find(ack.seat);
   const bool was_settled = feed == nullptr || (feed->confirmed() && !feed->owes_place());
   if (!group_.on_ack(ack, arrived)) copy_.planner.forget(ack.seat);
-  if (!was_settled) recruiter_.reconsider(arrived);
+  if (!was_settled) {
+    recruiter_.reconsider(arrived);
+    if (group_.size() > 0) copy_.lone_wait.end();
+  }
   if (copy_.unshared_start != Epoch::none && group_.holders() > 0 &&
       !precedes_first_scan(copy_.image, copy_.held)) {
     copy_.unshared_start = Epoch::none;

@@ -55,6 +55,8 @@ class Primary {
   [[nodiscard]] Duration head_start() const;
   void time_answer(const wire::Answer& answer, Instant arrived);
   [[nodiscard]] bool awaits_standby() const;
+  void go_on_waiting(Turn turn);
+  [[nodiscard]] Instant waits_since() const;
   /// Whether the couplers may be sent safe, though it awaits a standby.
   [[nodiscard]] bool may_halt_alone(Instant now) const;
   [[nodiscard]] bool lacks_inputs_after_gap(Instant now) const;

@@ -108,13 +108,16 @@ void note_lost_pulse(Copy& copy, const Edition& edition, Instant now) {
 }
 
 /// The program's time moves only in a scan that runs it. It takes in the periods that a takeover
-/// or a stall cost, but not those in which the controller was halted or lost.
-void pass_time(Copy& copy, ScanInput& input, bool was_halted) {
+/// or a stall cost, but not those in which the controller was halted or lost. A wait for a
+/// standby is such a stall for as long as the outputs stay on.
+void pass_time(Copy& copy, ScanInput& input, bool was_halted, const ScanOrders& orders) {
   const Timing& timing = copy.context.timing;
   const Ledger& ledger = copy.ledger();
   const Duration missed = timing.period * std::int64_t{input.missed};
   Duration paused = was_halted || was_lost(timing, input) ? missed : Duration();
   if (!input.ran) paused = missed + timing.period;
+  if (orders.holds_outputs && (ledger.stopped & ~kStoppedForStandby) == 0 && !ledger.fault())
+    paused = {};
   input.time = ledger.time + timing.period + missed - paused;
   copy.image.set(ledger.time, input.time);
   if (paused != Duration()) copy.image.set(ledger.paused, ledger.paused + paused);
@@ -179,7 +182,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   AxisBreaks breaks;
   if (context.devices != nullptr) context.devices->begin_scan(image, input, orders.joining);
   take_input_image(copy, clients, orders, input, breaks);
-  pass_time(copy, input, was_halted);
+  pass_time(copy, input, was_halted, orders);
   const Edition& edition = context.edition_of(ledger);
   const st::Program& program = *edition.program;
   if (edition.reads_calendar && input.ran) input.calendar = take_time_of_day(copy);
@@ -213,7 +216,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
       take_input_image(copy, clients, orders, input, breaks);
       input.ran = false;
       input.calendar.reset();
-      pass_time(copy, input, was_halted);
+      pass_time(copy, input, was_halted, orders);
     }
     image.set(ledger.fault_kind, fault.kind);
     image.set(ledger.fault_site, fault.site);

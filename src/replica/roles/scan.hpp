@@ -20,6 +20,8 @@ struct ScanOrders {
   std::optional<wire::Members> members;
   /// Its outputs are to wait for no slice of a slow task.
   bool hurries = false;
+  /// In a wait for a standby, couplers still hold the outputs of the last scan that ran.
+  bool holds_outputs = false;
 };
 
 struct Record {
