@@ -845,3 +845,4 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | Tests that need a second line of revisions, in `test_behind`, `test_lost_lines`, `test_late_etcd` and `test_stopped_seats`, hide the hosts' copies and the cache from the deploy | As strict. A deploy that finds a copy now goes on with its line, so only the set-up differs |
 | `test_an_old_data_folder_catches_up_after_lost_revisions` is no longer an expected failure | It waits until the host has left its line. Its deploy finds no copy, so the other hosts start with `--accept-loss` |
 | `LogTest.CountsAsFormattedOnlyOnceEverySeatHasCaughtUp` no longer says that a log with no seat stays unknown. A new test says the opposite | That [held up new controllers](bugs/unused-host-holds-up-a-new-controller.md) |
+| The simulator's auditor lets a program's time go on in a scan that only waits for a standby while outputs are held, and demands that this ends within half a second or three periods | That is the fix for [timers in a short wait](bugs/timers-stand-while-outputs-are-held.md) |

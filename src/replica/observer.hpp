@@ -52,6 +52,8 @@ struct ScanInput : ScanFacts {
   ByteView linked;
   /// The time of day, if the program ran and asks for it.
   std::optional<st::Calendar> calendar;
+  /// It waits only for a standby, and a coupler still holds the outputs, so timers run on.
+  bool holds_outputs = false;
 };
 
 enum class Milestone : std::uint8_t {

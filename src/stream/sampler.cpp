@@ -96,6 +96,7 @@ void Sampler::collect(std::uint32_t item, Line& line, Instant now) {
   sample.time = call->finished_at();
   sample.asked = watch.asked - began_;
   sample.next = call->sampling.value().next_due - began_;
+  sample.period = std::max(watch.period, watch.running_period);
 }
 
 void Sampler::ask_for_those_due(Instant now) {
@@ -124,7 +125,8 @@ void Sampler::ask_for_those_due(Instant now) {
     watch.call = std::make_shared<host::Call>();
     selection.prepare(*watch.call);
     watch.asked = os::now();
-    watch.call->deadline = watch.asked + kPatience + 2 * watch.period;
+    watch.call->deadline =
+        watch.asked + kPatience + 2 * std::max(watch.period, watch.running_period);
     watch.due = std::max(tick_after(now), now + kTimePerByte * std::int64_t(selection.bytes()));
     host_.submit(watch.controller, watch.call);
   }
@@ -139,6 +141,7 @@ bool Sampler::select(std::uint32_t item, std::uint64_t edition) {
   const plant::Controller* const described = plant->find_controller(watch.controller);
   if (!loaded || described == nullptr) return false;
   watch.period = described->period;
+  watch.running_period = loaded->settings ? loaded->settings->period : described->first_period();
   watch.selection.emplace(*loaded, described->io, order_.items[item].tags, share_);
   return true;
 }

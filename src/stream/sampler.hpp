@@ -25,6 +25,8 @@ class Sampler {
     std::uint32_t controller = 0;
     std::optional<Selection> selection;
     Duration period{};
+    /// It differs from the description's until a deploy has changed it.
+    Duration running_period{};
     /// The read that the lane has, and when it was asked for.
     std::shared_ptr<host::Call> call;
     Instant asked;

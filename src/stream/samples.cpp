@@ -14,6 +14,9 @@
 namespace vplc::stream {
 namespace {
 
+/// Longer than any that a description takes, and short enough to reckon with.
+constexpr Duration kLongestPeriod = std::chrono::hours(24);
+
 using Json = nlohmann::json;
 
 /// Travels as a bit of the quality.
@@ -50,9 +53,9 @@ Value read_value(const Json& json) {
 void append_sample(std::string& out, const Sample& sample) {
   fmt::format_to(std::back_inserter(out),
                  R"({{"item":{},"epoch":{},"cycle":{},"time":{},"asked":{},"next":{},)"
-                 R"("whole":{},"entries":[)",
+                 R"("period":{},"whole":{},"entries":[)",
                  sample.item, number(sample.scan.epoch), sample.scan.cycle, sample.time.count(),
-                 sample.asked.count(), sample.next.count(), sample.whole);
+                 sample.asked.count(), sample.next.count(), sample.period.count(), sample.whole);
   for (const Sample::Entry& entry : sample.entries) {
     if (out.back() != '[') out += ',';
     fmt::format_to(std::back_inserter(out), "{},{},", entry.tag,
@@ -75,6 +78,9 @@ Sample read_sample(const Json& json) {
                 .asked = Duration(whole_number(json.at("asked")).get<std::int64_t>()),
                 .next = Duration(whole_number(json.at("next")).get<std::int64_t>()),
                 .whole = json.at("whole")};
+  if (const auto period = json.find("period"); period != json.end())
+    sample.period =
+        std::clamp(Duration(whole_number(*period).get<std::int64_t>()), Duration(), kLongestPeriod);
   const Json& flat = json.at("entries");
   const std::size_t step = sample.whole ? 6 : 3;
   sample.entries.reserve(flat.size() / step);

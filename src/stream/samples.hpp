@@ -51,6 +51,8 @@ struct Sample {
   Duration asked{};
   /// No later scan is due before this, on that clock too.
   Duration next{};
+  /// The controller's, or the longer of two while a deploy changes it. Release 0.8.0 gives none.
+  Duration period{};
   /// It has every tag, and not only those that differ from this host's last sample.
   bool whole = false;
   std::vector<Entry> entries;

@@ -167,11 +167,17 @@ class Subscription::Merger {
     for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
       const plant::Controller* controller = controllers[board.groups()[index].controller];
       if (controller == nullptr) continue;
-      board.set_life(index, 2 * interval_ + 3 * controller->period + kGrace);
+      // A shorter period counts only once a sample has it.
+      const Board::Group& group = board.groups()[index];
+      board.set_life(index, std::max(group.life, life_at(controller->period)));
       for (const std::uint32_t host : controller->seats) peers_[host].wanted.push_back(index);
     }
     Items items(board.groups().size());
     for (Peer& peer : peers_) plan_legs(peer, items);
+  }
+
+  [[nodiscard]] Duration life_at(Duration period) const {
+    return 2 * interval_ + 3 * period + kGrace;
   }
 
   /// By group, its part of an order, once that has been needed.
@@ -321,6 +327,7 @@ class Subscription::Merger {
       if (sample.item >= leg.groups.size()) return false;
       const std::uint32_t group = leg.groups[sample.item];
       const Instant asked = leg.opened + sample.asked;
+      if (sample.period > Duration()) board.set_life(group, life_at(sample.period));
       return board.take(group, leg.source, std::move(sample), asked, leg.heard);
     });
   }

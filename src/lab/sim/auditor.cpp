@@ -56,8 +56,23 @@ void Auditor::reached(std::uint32_t host, std::uint32_t controller, replica::Mil
 
 void Auditor::scanned(const replica::ScanInput& input) {
   const auto [before, time] = std::exchange(times_[input.controller], {input.scan, input.time});
-  require(input.has_programs_work() || before != input.previous || input.time == time,
+  require(input.has_programs_work() || input.holds_outputs || before != input.previous ||
+              input.time == time,
           "a program's time went on while it was halted");
+  auto& [epoch, held_from] = holds_[input.controller];
+  if (input.has_programs_work() || !input.holds_outputs) {
+    epoch = {};
+  } else if (std::exchange(epoch, input.scan.epoch) != input.scan.epoch) {
+    held_from = input.began;
+  } else {
+    // Outputs are safe half a second into a wait for a standby, or three periods if that is more.
+    const Duration period =
+        std::ranges::find(setup_.plant.controllers, input.controller, &plant::Controller::id)
+            ->period;
+    require(
+        input.began - held_from <= std::max<Duration>(std::chrono::milliseconds(500), 3 * period),
+        "a program's time went on after its outputs were safe");
+  }
   const Change none{input.edition, input.edition};
   Change& last = changes_.try_emplace(input.controller, none).first->second;
   if (input.edition != last.to) last = {last.to, input.edition, input.scan.cycle};

@@ -109,6 +109,8 @@ class Auditor {
   std::map<std::uint32_t, Change> changes_;
   /// The last scan of each, and its program's time.
   std::map<std::uint32_t, std::pair<wire::ScanId, Duration>> times_;
+  /// The first scan of this epoch in which timers ran on in a wait for a standby.
+  std::map<std::uint32_t, std::pair<wire::Epoch, Instant>> holds_;
   std::uint64_t flagged_outputs_ = 0;
   Duration last_claim_{};
   std::size_t failed_disks_ = 0;

@@ -116,8 +116,9 @@ void pass_time(Copy& copy, ScanInput& input, bool was_halted, const ScanOrders& 
   const Duration missed = timing.period * std::int64_t{input.missed};
   Duration paused = was_halted || was_lost(timing, input) ? missed : Duration();
   if (!input.ran) paused = missed + timing.period;
-  if (orders.holds_outputs && (ledger.stopped & ~kStoppedForStandby) == 0 && !ledger.fault())
-    paused = {};
+  input.holds_outputs = orders.holds_outputs && (ledger.stopped & ~kStoppedForStandby) == 0 &&
+                        !ledger.fault() && ledger.final == 0 && missed <= timing.abandonment;
+  if (input.holds_outputs) paused = {};
   input.time = ledger.time + timing.period + missed - paused;
   copy.image.set(ledger.time, input.time);
   if (paused != Duration()) copy.image.set(ledger.paused, ledger.paused + paused);
