@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 82
+## Open: 83
 
 ### Access
 
@@ -23,7 +23,6 @@
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
-- [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
@@ -49,6 +48,7 @@
 ### Drills and tests
 
 - [Drill gives no report](drill-gives-no-report.md)
+- [Guesses in motion and fault routines are not listed](guesses-of-motion-are-not-listed.md)
 - [Open: three failures that were each seen once](kb25-seen-once.md)
 - [Some meanings of Logix and PackML have no recording](some-meanings-of-logix-have-no-recording.md)
 
@@ -57,6 +57,7 @@
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
+- [MEMCPY of a time gives nanoseconds, and overruns](memcpy-of-a-time.md)
 - [Some meanings of TwinCAT have no recording](some-meanings-of-twincat-have-no-recording.md)
 - [Some values differ from Beremiz's](some-values-differ-from-beremizs.md)
 
@@ -132,25 +133,35 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 761
+## Closed: 873
 
 ### Access
 
 - [A PID integrates the pause before a reset](a-pid-integrates-the-pause-before-a-reset.md)
+- [An add-on instruction called Max is refused](add-on-called-max-is-refused.md)
 - [An added task resets the running PROGRAM](added-task-resets-a-program.md)
 - [An offline run drops a row of empty cells](an-offline-run-drops-a-row-of-empty-cells.md)
+- [The amendments and tokens of another plant are used](another-plants-files-are-used.md)
 - [The audit log's alarm outlasted the full disk](audit-alarm-outlasts-cause.md)
 - [The audit held `pause` and `reboot` to the deadline, and drew no `rack`](audit-mistook-kinds-of-fault.md)
+- [One list of tags takes gigabytes in a host](bad-list-of-tags-takes-gigabytes.md)
+- [A buffered move ends a single cam that has not begun](buffered-move-ends-a-cam-early.md)
+- [A cam switch fires for a way that the axis never went](cam-switch-fires-with-no-travel.md)
 - [A changed `FB_init` loses its write, untold](changed-set-up-loses-its-write.md)
 - [A changed task waits longer than either interval](changed-task-waits-too-long.md)
 - [A clock past the year 2116 spoiled every log](clock-past-2116-spoils-the-log.md)
+- [Commands went by one host of a line that the plant had left](commands-go-by-an-old-line.md)
 - [`1.250` between semicolons was read as 1.25](csv-thousands-point.md)
 - [An earlier drain could undo a later undrain](earlier-drain-undoes-later-undrain.md)
 - [Indirect members of an EDS assembly get the wrong size](eds-indirect-members-get-wrong-size.md)
+- [An empty cell in a table of one column drops a scan](empty-cell-drops-a-scan.md)
 - [A plant rebuilt with earlier keys ran the replaced program](empty-host-runs-replaced-revision.md)
 - [Equal REALs can compare as unequal after arithmetic](equal-reals-can-compare-as-unequal-after-arithmetic.md)
 - [An exported interface lost its base](exported-interface-loses-its-base.md)
+- [A safety program that is exported by itself runs](exported-safety-program-runs.md)
+- [A stretch between `UID` and `UIE` faults if it begins near a slice's end](held-stretch-faults-now-and-then.md)
 - [An edit gives an edge, a feedback wire or a step another's state](hidden-state-goes-by-order.md)
+- [A host that has missed a growth takes a revoked token](host-that-missed-a-growth-takes-a-revoked-token.md)
 - [`vplc check` passes a host's second address as an `originator`](hosts-twin-passes-as-originator.md)
 - [A hung disk and two token changes blocked every named token, also for a stop](hung-disk-blocks-named-tokens.md)
 - [A keys folder that hung blocked every request](hung-keys-folder-blocks-stop.md)
@@ -158,6 +169,7 @@
 - [KB35: `vplc token trust`, or a lone host's old disk, revived a revoked token](kb35-trust-revives-a-token.md)
 - [KB36: `vplc rekey` could succeed while the old key still drove outputs](kb36-old-key-drives-outputs-after-rekey.md)
 - [The live view called a running machine safe](live-view-shows-a-past-stop.md)
+- [A slow task faults on the step budget, though a longer run does not](middling-run-faults-on-steps.md)
 - [A TLS broker's outage spun every host](n101-tls-outage-spins.md)
 - [One request with no token took a host's memory without bound](n15-request-without-token-takes-memory.md)
 - [N16: a revoked token worked on or worked again, and new disks lost all tokens](n16-revoked-token-works-again.md)
@@ -174,11 +186,15 @@
 - [A panel's stop was refused beside a deploy or a damaged token file](panel-stop-is-refused.md)
 - [A failure of the flight recorder ended every host](recorder-ends-every-host.md)
 - [`vplc rekey` did not say that a field of 0.4.0 keeps the old key](rekey-silent-on-old-field.md)
+- [A released jog passes a limit](released-jog-passes-a-limit.md)
 - [`revoke` voided revisions that were good](revoke-voids-good-revisions.md)
 - [A revoked token's write was made afterwards](revoked-token-finishes-its-write.md)
+- [Coupling again to a rising cam takes its slave back](rising-cam-forgets-its-cycles.md)
 - [A shutdown says that no host runs, while one that was starting runs the machine](shutdown-misses-a-starting-host.md)
 - [A slow task's queue of edges overrides a force and a substitute](slow-tasks-queue-overrides-a-force.md)
 - [A spare with an old token blocked every change with a client's own id](spare-with-old-token-blocks-changes.md)
+- [A stand-in answers another library's calls](stand-in-answers-another-library.md)
+- [A stop speeds a slave up, and a ramp onto a cam throws it back](stop-speeds-a-slave-up.md)
 - [Refused named tokens raised no alarm, and revocations from etcd were not audited](token-news-is-not-reported.md)
 - [A token for one controller wrote a tag of another](token-pattern-with-dots.md)
 - [A token for one tag could write every variable of a PROGRAM of that name](token-writes-program-through-namesake.md)
@@ -194,7 +210,10 @@
 - [A very busy controller answers `unknown`](busy-controller-answers-unknown.md)
 - [A request that TCP sent again was made before its close arrived](close-behind-a-lost-request.md)
 - [A start or reset that waited undid a later stop or trip](command-is-dated-late.md)
+- [Tags with several indexes count several times](commas-count-as-tags.md)
 - [A disabled OPC UA item never got its tag back](disabled-opcua-item-loses-its-tag.md)
+- [OPC UA writes take a gigabyte in a host with many exposed tags](exposed-list-is-built-for-each-call.md)
+- [With a fault routine, other subscripts fault than without](fault-routine-guesses-subscripts.md)
 - [A force of one bit took a subrange out of its range](force-leaves-subrange.md)
 - [A forced output that VAR_CONFIG wires read as the program's value](forced-wired-output-reads-wrong.md)
 - [A former MQTT node undid the next node's stop](former-mqtt-node-undoes-a-stop.md)
@@ -266,6 +285,7 @@
 - [A replaced edge node's write undid a later command](replaced-node-write-undoes-later-command.md)
 - [A restarted host served an undeployed `\[\[expose\]\]`](restarted-host-serves-undeployed-map.md)
 - [A spare that had once been silent was passed over, however long it had been back](returned-spare-is-not-asked.md)
+- [After a deploy of a shorter period, streams turn stale too soon or too late](samples-go-by-the-described-period.md)
 - [`SHR(a + b, 1)` wraps the sum first](shift-of-sum-wraps-early.md)
 - [A shutdown says that a host which has ended may still be running](shutdown-misses-a-hosts-answer.md)
 - [A pulled cable was blamed on the broker's access list](silent-broker-blamed-on-access.md)
@@ -283,12 +303,17 @@
 - [A deploy of too many names blinds OPC UA](too-many-names-blind-opcua.md)
 - [A write of a structure could give a member that is an input](wired-member-written-through-its-parent.md)
 - [A write of a structure clears another variable](write-clears-a-neighbour-in-a-gap.md)
+- [A wrong setting gets a stop refused](wrong-setting-refuses-a-stop.md)
 
 ### Deploys
 
 - [A device that a deploy adds loses its `word_order`](added-device-loses-its-word-order.md)
 - [Adding a host ended the run of every stopped controller](added-host-ends-stopped-run.md)
+- [An OSRI or CTUD that a deploy adds fires at once](added-one-shot-fires-at-once.md)
 - [An address in a `DWORD` overwrites another variable after a deploy](address-in-an-integer.md)
+- [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
+- [Axes go on after a time with no scan](axes-go-on-after-a-gap.md)
+- [An axis relies on inputs that have no address](axis-reads-inputs-with-no-address.md)
 - [`vplc backup --all` saved an old plant with status 0, and nothing at all without etcd](backup-all-goes-by-the-archive-alone.md)
 - [A plant that was rebuilt from a host's revision took no deploy](backup-from-a-host-lacks-a-revision.md)
 - [A backup's description keeps absolute `keys`, `cache` and `data` paths](backup-keeps-absolute-folders.md)
@@ -304,7 +329,8 @@
 - [Deploys, restarts and restores lost values at the addresses of wired members](carry-loses-wired-values.md)
 - [A deployed program runs under a new meaning after an upgrade](changed-meaning-runs-unasked.md)
 - [The deployers' clocks chose between revisions](clocks-choose-between-revisions.md)
-- [Commands on an operator's PC went by its old description](commands-go-by-an-old-description.md)
+- [Commands go by an old description, and a shutdown leaves a host running](commands-go-by-an-old-description.md)
+- [`--accept-loss` for one variable gave up all values of another controller](consent-ends-the-check-of-seats.md)
 - [A controller that comes with a new host does not start by itself](controller-of-a-new-host-does-not-start.md)
 - [Three conversions kept or lost too much](conversions-keep-or-lose-digits.md)
 - [Copies of the revisions passed for a shared folder](copies-pass-for-a-shared-folder.md)
@@ -313,8 +339,12 @@
 - [A slow deploy recorded a number that had been deleted](deleted-number-is-recorded-again.md)
 - [A deploy accepted a plant that did not work as described](deploy-accepts-what-does-not-work.md)
 - [A deploy gave a false count, failure or advice](deploy-answers-falsely.md)
+- [A deploy from an older folder brings back a line that a colleague deleted](deploy-brings-back-a-deleted-line.md)
 - [`vplc coupler` just after a deploy said that the field was not running](deploy-drops-callers-of-a-field.md)
 - [An unrelated deploy makes a valid reference NULL](deploy-empties-a-reference.md)
+- [A deploy freezes a quick sliced task behind a slow one](deploy-freezes-a-quicker-task.md)
+- [A deploy to a controller that only waits gives up half a run](deploy-in-a-wait-gives-up-a-run.md)
+- [A deploy exits with 0, though the host that would start the controller lacks it](deploy-is-not-on-the-members-disks.md)
 - [A deploy with no etcd reached only one machine](deploy-without-etcd-splits-hosts.md)
 - [An element follows the wrong one of two names of its index](element-follows-the-wrong-name.md)
 - [A replacement that is set up as new can lose a deploy](empty-folder-passes-for-new.md)
@@ -332,8 +362,11 @@
 - [A folder that cannot tell its base can undo a change](folder-that-cannot-tell-its-base.md)
 - [A deploy moved a force to another variable](force-moves-with-an-alias.md)
 - [A former host that could start nothing held up a boot without etcd](former-host-holds-up-boot.md)
+- [A deploy that makes a program larger ends every host that is short of memory](growing-deploy-ends-every-host.md)
+- [Each deploy that adds variables leaves two images behind](growing-deploys-keep-two-images.md)
 - [A hidden flag does not share its variable's retention](hidden-flag-lacks-its-variables-retention.md)
 - [A deploy to a stopped plant left no event](history-omits-stopped-deploy.md)
+- [A state is saved under the layout of an earlier program with the same id](id-omits-names.md)
 - [The description's `initial` did not reach what is worked out from it](initial-misses-dependants.md)
 - [A plant of 0.4.0 that was never deployed does not pair if its `initial` feeds another value](initial-parts-undeployed-hosts.md)
 - [Consent covered losses that nobody saw, and a repeated rollback undid itself](kb13-consent-and-repeated-rollback.md)
@@ -349,6 +382,8 @@
 - [A force with a long name blocks a recorded deploy](long-forced-name-blocks-a-deploy.md)
 - [Lost revisions forget a removed controller](lost-revisions-forget-a-removal.md)
 - [A grown plant got other seats once its revisions were lost](lost-revisions-move-seats.md)
+- [Void healing came back after lost revisions](lost-revisions-revive-void-healing.md)
+- [After lost revisions, a grown controller resumed from a host that it had outgrown](lost-revisions-void-the-members.md)
 - [A machine without its `.known` file believed every revision](missing-mark-lets-any-revision-in.md)
 - [A controller that was moved while the plant was stopped ran twice](moved-controller-runs-twice.md)
 - [A variable that moved, grew or went overwrote those that it covered](moved-variable-overwrites-those-it-covers.md)
@@ -382,8 +417,12 @@
 - [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
+- [A command of the earlier release took a committed plant back to the old rules](old-command-lowers-the-level.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
 - [Going back to files started the first day's program](old-files-replace-a-deployed-program.md)
+- [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
+- [Amendments from before a rebuild take a controller off its hosts](old-healing-evicts-a-rebuilt-controller.md)
+- [Long after lost revisions, a host started nothing while etcd was down](old-number-keeps-a-host-idle.md)
 - [A revision that was put back ran again](old-revision-is-put-back.md)
 - [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
 - [An OPC UA write can pass after a deploy has forbidden it](opcua-write-after-writable-is-gone.md)
@@ -394,11 +433,16 @@
 - [With etcd down, a command or a field went by another plant's revision](plants-share-a-cached-revision.md)
 - [A revision that prepares a deploy starts the old program under its new meaning](preparatory-revision-approves-a-meaning.md)
 - [A whole backup kept hosts from starting](program-folder-takes-in-a-whole-backup.md)
+- [Deploys by 0.7.0 leave a folder's base wrong](pull-after-a-deploy-by-070.md)
+- [A pull believes the base of a bench or a rehearsal, and overwrites an edit](pull-believes-another-plants-base.md)
+- [In a folder from a backup, a pull of a newer EDS file breaks every command](pull-breaks-a-backups-folder.md)
+- [A pull says nothing of a corrected GSDML file](pull-ignores-a-corrected-gsdml-file.md)
 - [A pull knows only the files that were compiled](pull-knows-only-compiled-files.md)
 - [A rebuild with etcd numbers couplers' places afresh](rebuild-with-etcd-renumbers-places.md)
 - [A plant that was rebuilt from a backup had a controller stopped](rebuilt-plant-begins-stopped.md)
 - [A rebuilt plant was lost if a deploy came before its first start](rebuilt-plant-is-lost-after-deploy.md)
 - [A rebuilt plant began stopped if a deploy came before its first start](rebuilt-plant-is-stopped-after-deploy.md)
+- [A recovery or a rebuild changed what programs meant](recovery-guesses-the-rules.md)
 - [Deploying an earlier version again blinded the flight recorder](redeployed-program-blinds-recorder.md)
 - [A backup that is too large first takes 200 MB](refused-backup-takes-memory.md)
 - [Without etcd or a copy of the revision, `vplc rekey` could lock a host out](rekey-by-outdated-file.md)
@@ -410,20 +454,29 @@
 - [A removed host that could run nothing held up a boot without etcd](removed-host-holds-up-boot.md)
 - [A removed action that is a `VAR_IN_OUT` stays on](removed-in-out-action-stays-on.md)
 - [A host did not restart once a controller and its program had left the files](removed-program-keeps-host-down.md)
+- [After a rename, a pull and a deploy undo a fix or leave an edit behind](rename-and-pull-undo-a-fix.md)
 - [A renamed plant ran its old program](renamed-plant-keeps-its-old-program.md)
+- [A new `after_power_loss = "restart"` started a lost machine after lost revisions](restart-after-lost-revisions.md)
+- [A backup and restore change a time of day that is past midnight](restore-changes-a-late-time-of-day.md)
 - [A restore gives a chart two active steps](restore-gives-two-active-steps.md)
 - [A restore went by number where a deploy goes by name](restore-goes-by-number.md)
 - [A restore puts a value into an instance that is named like its PROGRAM](restore-into-a-namesake.md)
 - [A restore gives a variable the value of a namesake from another list or PROGRAM](restore-into-another-owners-variable.md)
 - [A restore leaves ramps, blinkers and steps on the old clock](restore-keeps-the-old-clock.md)
 - [A restore lacks a deploy's rules for indexes, charts and hidden state](restore-lacks-the-rules-of-a-deploy.md)
+- [A restore leaves a Logix axis running](restore-leaves-a-logix-axis-running.md)
+- [A restore puts a `TON`'s state into a `TOF`](restore-puts-a-ton-into-a-tof.md)
 - [A restore sets a member that is now `NON_RETAIN`](restore-sets-unretained-member.md)
 - [A restore spoils memory that is declared twice](restore-spoils-overlaid-values.md)
+- [A restore takes a list of numbers for the values of an enumeration](restore-takes-numbers-for-names.md)
 - [A restore takes a number for a variable that is none now](restore-takes-other-types.md)
 - [A controller that is added again at a standstill runs by itself](return-at-a-standstill-runs.md)
+- [A controller that was added again started from initial values on another host](returned-controller-begins-afresh.md)
 - [A returned host that was only a spare never vouched for a clean stop](returned-spare-never-vouches.md)
 - [Hosts that a deploy brought back started their old run unasked](returning-hosts-start-old-run.md)
 - [A revision's number that was given out again ran the old program](reused-revision-number.md)
+- [Revisions that were put back made hosts give up the newest state, or blocked every deploy](revisions-put-back-set-a-state-aside.md)
+- [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
@@ -433,7 +486,11 @@
 - [`SHL(1, 40) > l` and `l < SHL(1, 40)` differed](shift-on-the-left-has-32-bits.md)
 - [A shift took its width from its context](shift-takes-width-from-context.md)
 - [A shortage of threads ended or hung hosts](shortage-of-threads-ends-hosts.md)
+- [A shutdown, a backup or a restore cuts through a sliced run](shutdown-and-restore-cut-a-run.md)
+- [A shutdown takes a refused connection for a host that is off](shutdown-takes-a-refusal-for-proof.md)
+- [`vplc deploy --sign` was refused between the commit and the next deploy](sign-is-refused-after-the-commit.md)
 - [A silent name server held up `vplc stop` for 80 s](silent-name-server-delays-stop.md)
+- [A deploy that had waited for a move went by its checks from before](slow-deploy-goes-by-old-checks.md)
 - [A slow etcd kept a host from ever taking named tokens](slow-etcd-starves-named-tokens.md)
 - [A start during a change of period holds up the whole deploy](start-during-a-change-of-period.md)
 - [`vplc stop` brought back an old program](stop-brings-back-an-old-program.md)
@@ -442,10 +499,13 @@
 - [A stopped controller made its hosts think that they lacked a revision](stop-passes-for-a-revision.md)
 - [A stop that waits for the program does not outlast a deploy or a restart](stop-press-does-not-outlast-a-deploy.md)
 - [The old program runs after a deploy with `--stopped`, if etcd is down at the start](stopped-deploy-and-late-etcd.md)
+- [A stopped deploy took the stand-ins from a healed controller](stopped-deploy-drops-stand-ins.md)
 - [`--stopped` gives a lost controller an unattended restart](stopped-deploy-restarts-a-lost-machine.md)
 - [`deploy --stopped` took another program at a host's port for that host, frozen](taken-port-counts-as-frozen-host.md)
 - [A TOF that a deploy made a TON was done at once](timer-of-another-kind.md)
 - [The trial of a backup restored it into the live plant](trial-of-a-backup-reaches-the-plant.md)
+- [A located variable that GET and SET both declare is lost at each restart and deploy](two-located-variables-with-one-path.md)
+- [Consent to two losses of two controllers made a revision that nothing could read](two-losses-damage-a-revision.md)
 - [One plant's deploy took over another plant in the same folder](two-plants-share-revisions.md)
 - [A replacement that is undone can cost a forced resume](undone-replacement-needs-force.md)
 - [Amid an upgrade, an alarm advised a deploy that is refused](upgrade-from-files-alarm-misleads.md)
@@ -581,6 +641,7 @@
 - [A recording could not be checked without its description](recording-alone-is-not-checked.md)
 - [A replay refused a sound recording after a change of period](replay-after-a-change-of-period.md)
 - [RETAIN on a VAR_EXTERNAL was ignored](retain-on-an-external.md)
+- [The survey passes a project that a run refuses](survey-passes-an-unused-librarys-type.md)
 - [`vplc verify` failed on a recording without a description](verify-needs-a-keys-folder.md)
 
 ### Language
@@ -594,25 +655,34 @@
 - [A subrange began at its lowest](a-subrange-began-at-its-lowest.md)
 - [A tie rounds to even in OpenPLC 4 projects](a-tie-rounds-to-even-in-openplc-4-projects.md)
 - [A TwinCAT network of 50 boxes is refused](a-twincat-network-of-50-boxes-is-refused.md)
+- [An add-on instruction runs on after its fault](add-on-runs-on-after-its-fault.md)
 - [An address in a block's integer input leads to another variable](address-in-a-blocks-input.md)
 - [An enumeration hid a variable](an-enumeration-hid-a-variable.md)
 - [An unwired Logix input keeps its saved value](an-unwired-logix-input-keeps-its-saved-value.md)
+- [One reference to a constant keeps its whole array's references out of the backup](backup-leaves-out-sound-references.md)
 - [A block with a method can assign its VAR_IN_OUT CONSTANT](block-assigns-its-constant-in-out.md)
+- [An instance inherits the state of an unrelated block](blocks-are-related-by-name.md)
 - [BRK acts as RET](brk-acts-as-ret.md)
+- [A longer string, or a restore, loses the bytes after a string's zero](bytes-after-a-zero-are-lost.md)
 - [A deploy takes hundreds of megabytes for a small array](carry-plans-each-element.md)
+- [A CFC that runs by its wires is run by its list](cfc-by-its-wires-runs-by-its-list.md)
 - [A closed seat blocks an unattended restart](closed-seat-blocks-restart.md)
 - [CODESYS's RTC never starts](codesyss-rtc-never-starts.md)
 - [A carry converts a value that should keep its bits](conversion-of-an-unchanged-value.md)
 - [Conversions of text differed](conversions-of-text-differed.md)
+- [COP reads inputs that nothing wires, or members in no known order](copy-reads-unwired-inputs.md)
 - [A deploy left a method's `VAR_IN_OUT` NULL, with no consent](deploy-empties-a-methods-in-out.md)
+- [A DIV block keeps EnableOut set after a division by 0](division-by-zero-keeps-enable-out.md)
 - [Renaming an enumerator sent a running machine to its first state](dropped-state-is-not-announced.md)
 - [A duration in a string was cut at its first blank](duration-cut-at-a-blank.md)
 - [A new value of an enumeration gives each product another's recipe](enumeration-shifts-an-array.md)
 - [Code that was excluded from the build ran](excluded-code-runs.md)
 - [TwinCAT's exported tasks ran in every scan](exported-task-loses-its-interval.md)
 - [A falling edge fired in the first scan](falling-edge-at-the-start.md)
+- [A fault routine's writes are undone](fault-routines-writes-are-undone.md)
 - [A faulted new step cannot be rolled back](faulted-step-blocks-a-rollback.md)
 - [FB_init sees declared values too early](fb-init-sees-declared-values-too-early.md)
+- [A Logix FBD block that is wired to itself is refused](fbd-block-cannot-feed-itself.md)
 - [FOR ignored a changed end](for-ignored-a-changed-end.md)
 - [A force on a Logix word is confirmed and never reaches the coupler](force-misses-wired-bits.md)
 - [FRD of an INT from 8000 up is wrong](frd-of-an-int-from-8000-up-is-wrong.md)
@@ -628,6 +698,7 @@
 - [A variable stays on if a change removes its last association](last-association-leaves-its-variable-on.md)
 - [A Latin-1 string changed when it was written back](latin1-text-is-written-as-utf8.md)
 - [A `TON` got the state of the program's own timer](library-block-inherits-state.md)
+- [A Logix axis that was virtual cannot be switched off](logix-axis-stays-virtual.md)
 - [Logix bytes that no member names are lost](logix-bytes-between-members.md)
 - [A new Logix program inherits the tags of a removed one](logix-program-inherits-tags.md)
 - [Many TO_STRING calls stall the compiler](many-to-string-calls-stall-the-compiler.md)
@@ -642,6 +713,7 @@
 - [Both branches of a conditional pragma ran](n44-conditional-pragma-runs-both.md)
 - [EN and ENO were wrong in three ways](n46-en-and-eno.md)
 - [An extension ran its base's code](n47-extension-runs-base-code.md)
+- [A new enumerator takes the element of one that is renamed or removed](new-enumerator-takes-an-element.md)
 - [A renamed Logix program gets a first scan](new-logix-program-gets-a-first-scan.md)
 - [A text with a NUL was cut, and a force of an empty name exited with 0](nul-cuts-a-written-text.md)
 - [OpenPLC 4's types were not read](openplc-4s-types-were-not-read.md)
@@ -649,30 +721,45 @@
 - [OpenPLC 3's rungs ran in another order](openplc3-order-of-rungs.md)
 - [OpenPLC's DIV by zero faults or gives infinity](openplcs-div-by-zero-faults-or-gives-infinity.md)
 - [OR and XOR grouped wrongly](or-and-xor-grouped-wrongly.md)
+- [A program's own name hides a library's](own-name-hides-a-librarys.md)
 - [A packing pragma was ignored in all places but one](packing-ignored-in-other-places.md)
 - [Pasted text gets the standard's meanings](pasted-text-gets-the-standards-meanings.md)
 - [A pointer is copied though its target has moved](pointer-copied-though-its-target-moved.md)
 - [A pointer follows its variable by the name of a type](pointer-follows-by-type-name.md)
 - [A pointer's initial address ignores the inputs of the first call](pointer-ignores-the-first-calls-inputs.md)
+- [The prescan faults on a subscript in an FBD block's tag](prescan-faults-in-a-blocks-tag.md)
+- [A pull deletes a CODESYS application's task configuration](pull-deletes-a-task-configuration.md)
+- [A pull moves an edit into a colleague's new block](pull-moves-an-edit-to-another-block.md)
 - [A comparison with a REAL lost the digits of its left side](real-comparison-loses-digits.md)
 - [An array of records kept nested BOOLs from the last changes](records-hide-nested-bools.md)
 - [A reference stays behind when its element moves](reference-stays-behind-its-element.md)
+- [A reference or pointer to a constant becomes NULL in a deploy](reference-to-a-constant-is-emptied.md)
 - [A removed instance leaves its action on](removed-instance-leaves-its-action-on.md)
+- [A renamed base block or PROGRAM loses its `VAR_STAT`](renamed-base-loses-statics.md)
 - [A renamed block dropped its located and static variables](renamed-block-drops-outputs.md)
 - [A restore is refused after two like enumerations are renamed](restore-refuses-twin-enumerations.md)
+- [A restore reorders an array that only shares its TYPE with another](restore-shuffles-an-unrelated-array.md)
+- [A rounding error reverses the current direction](rounding-reverses-a-direction.md)
 - [Pointers and wider variables missed a variable that shared a member's memory](shared-variable-leaves-its-area.md)
 - [A shortened Logix string keeps its length](shortened-logix-string.md)
+- [A sliced task undoes what others wrote to the other bits of an output word](sliced-task-undoes-other-bits.md)
 - [Slow task loses latched pulses](slow-task-loses-latched-pulses.md)
 - [Some ordinary text of CODESYS is refused](some-ordinary-text-of-codesys-is-refused.md)
 - [Some text of OpenPLC 3 is refused](some-text-of-openplc-3-is-refused.md)
 - [A start drops a retained chart's active step, and the batch never ends](start-drops-an-active-step.md)
+- [A start narrows a negative count unasked, unless it is an array's first](start-narrows-a-later-counter.md)
 - [A stopped controller cannot drop a chart whose action is on](stopped-chart-keeps-its-action.md)
 - [A Logix tag named `True` cannot be restored](tag-named-true.md)
 - [The warning of an unwired input can be dropped](the-warning-of-an-unwired-input-can-be-dropped.md)
 - [Times kept signs and fractions](times-kept-signs-and-fractions.md)
+- [TwinCAT's MC_Stop loses its hold in a bounce](twincat-stop-loses-its-hold.md)
+- [An unfinished stand-in runs if its lines end in a lone CR](unfinished-stand-in-with-old-line-ends.md)
 - [An unrelated block inherits running state](unrelated-block-inherits-state.md)
+- [A user-defined major fault of Logix is a plain call](user-defined-fault-is-a-plain-call.md)
 - [Three vendors' forms were refused, or got no clear message](vendors-forms.md)
+- [A waiting move is dropped for one that is buffered later](waiting-move-is-dropped.md)
 - [A member at %M undid assignments to that memory](wired-memory-undoes-assignment.md)
+- [A renumbered enumeration shifts an array that it indexes as a number](worked-out-index-shifts.md)
 - [Written text ignores `strings = "windows-1252"`](written-text-ignores-strings.md)
 
 ### Links
@@ -682,6 +769,7 @@
 - [Held link runs on a declared value](held-link-runs-on-a-declared-value.md)
 - [A link's held value was outside the memory checksum](kb12-held-value-outside-checksum.md)
 - [A program ran on a new coupler's zeros, or a changing link's old value](kb7-new-coupler-or-link-unawares.md)
+- [A safety module's output keeps its saved TRUE](left-out-safety-output-stays-on.md)
 - [A link's target could be written by way of its structure](link-target-written-through-parent.md)
 - [A link to a wired output member did nothing](link-to-output-member-does-nothing.md)
 - [Replay crashed on a controller that receives a link](n106-replay-crashes-on-links.md)
@@ -697,10 +785,14 @@
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
 - [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 - [A wired output member hid values of the variables within it](wired-output-hides-its-variables.md)
+- [A write message sends 0 after a restart](write-message-forgets-its-value.md)
+- [A write message that goes nowhere gets no warning](write-message-to-nowhere.md)
 
 ### Starts and disks
 
+- [An absolute encoder forgets its wraps in a restart](absolute-encoder-forgets-its-wraps.md)
 - [Adding a host and then removing another, both while stopped, can need a forced resume](add-then-remove-needs-force.md)
+- [A host takes another host's disk for its own sound one](another-hosts-disk-passes-for-its-own.md)
 - [`vplc backup --all` failed for an empty folder in a parent that is not the user's](backup-all-refuses-an-empty-folder.md)
 - [A change drops a stored action, or leaves it on for good](change-strands-a-stored-action.md)
 - [SEL and MUX wrapped a choice before it was stored](choice-wraps-early.md)
@@ -719,6 +811,7 @@
 - [An earlier `start` or `resume` undid a later, confirmed `stop`](earlier-start-undoes-later-stop.md)
 - [An edit that meets a state of 0.6.0 shifts what was stored by number](edit-during-an-upgrade-shifts-values.md)
 - [Standbys that an edit adds stand in for the only disk](edited-in-standbys-stand-in.md)
+- [An EDS file in UTF-8 has garbled names](eds-in-utf8-is-garbled.md)
 - [A host exits with 0 though a controller will need a resume](failed-shutdown-exits-with-0.md)
 - [A fault reached the disks up to 0.6 s late](fault-is-saved-late.md)
 - [The resume of a fault sets `LOST_SCANS()` to 0](fault-resume-forgets-lost-scans.md)
@@ -731,7 +824,9 @@
 - [A host with a full disk keeps its copies, so no write is confirmed](full-disk-keeps-its-copies.md)
 - [A host with a full disk started the withdrawn program](full-disk-starts-withdrawn-program.md)
 - [A returning host overwrites the values that a forced resume gave up](given-up-values-overwritten.md)
+- [A controller that grew from one or two hosts starts from one bad disk](grown-controller-runs-from-one-old-disk.md)
 - [The history cut off a resume's warning](history-cuts-off-answer.md)
+- [A stop is confirmed by hosts that do not hold the controller](hold-counts-the-wrong-hosts.md)
 - [A hold with the hosts off makes `vplc check` list no changed lines](hold-hides-changed-lines.md)
 - [A hold waits behind deploys and disks, or records hundreds of revisions](hold-is-a-revision.md)
 - [A hold is ignored or forgotten once the revisions are lost](hold-lost-with-revisions.md)
@@ -760,16 +855,21 @@
 - [A restart cleared a fault](n81-restart-clears-fault.md)
 - [A new `data` folder lost every retained value](new-data-folder-loses-values.md)
 - [A resume counts a controller's new hosts among the disks that had its writes](new-hosts-counted-as-disks.md)
+- [New hosts count as lost disks after a power cut](newcomers-count-as-lost-disks.md)
 - [After the commit, a host of 0.7.0 refuses a resume and blames the others](old-host-refuses-a-resume.md)
 - [An old log passed for the latest if the clock was behind at the copy](old-log-passes-when-clock-is-behind.md)
+- [The members on a disk from before a rebuild end the controller, or block its resume](old-members-end-a-rebuilt-controller.md)
 - [A host that was removed long ago counted as a missing disk](old-removal-counts-again.md)
 - [A room that had been down restarted from its old values](one-room-restarts-from-old-values.md)
 - [One slow or hung disk of three blocks every write and stop](one-slow-disk-blocks-writes.md)
 - [The question before a resume hid what is reset](page-resume-question.md)
 - [A program's folder took in vplc's own files](program-folder-takes-in-copies.md)
 - [A change of period hides the replacement of one host of two](rebuild-hides-replacement.md)
+- [A renamed MC_Stop holds its axis for good](removed-block-keeps-its-axis.md)
 - [Removing a silent host can leave a confirmed write on one disk](removed-host-leaves-one-disk.md)
 - [A cut during a host's replacement makes two majorities](replacement-makes-two-majorities.md)
+- [MC_Reset is done with no power](reset-is-done-with-no-power.md)
+- [An unattended restart misses a stop that only the last host had](restart-misses-the-last-hosts-stop.md)
 - [A restore that is on one disk only does not say so](restore-on-one-disk-is-silent.md)
 - [Amid an upgrade, a resume waited for a host that was up](resume-amid-upgrade.md)
 - [A resume after a new period blamed every sound disk](resume-blames-sound-disks.md)
@@ -797,6 +897,7 @@
 
 ### Status and history
 
+- [A member that is made `NON_RETAIN` while the plant is off keeps its value](added-non-retain-is-ignored.md)
 - [Captures and the program view miss values of wired tags](captures-miss-wired-values.md)
 - [Captures could take a host past 256 MB](captures-past-256-mb.md)
 - [Condition past the rate leaves no trace](condition-past-the-rate-leaves-no-trace.md)
@@ -804,6 +905,8 @@
 - [`needs_consent` never ended in the history](consent-alarm-never-ends.md)
 - [Cut off host lists no conditions](cut-off-host-lists-no-conditions.md)
 - [A dead rack left a host out of the history](dead-rack-leaves-host-untold.md)
+- [Beside two event tasks a deploy never takes effect](deploy-beside-event-tasks-never-ends.md)
+- [A drive floats during a slow task's first run](drive-floats-in-a-first-run.md)
 - [The list gave no reason for a dropped capture](dropped-capture-has-no-reason.md)
 - [`/v1/events` said too early that there were no more](events-end-too-early.md)
 - [A fault's event named the line of an older source](fault-event-has-old-line.md)
@@ -839,10 +942,12 @@
 - [A short name of a host was too small to tap](page-short-host-names.md)
 - [Pulses of two tags in one command lose their order](pulses-of-one-command-lose-their-order.md)
 - [Removed controllers captures](removed-controllers-captures.md)
+- [A renamed or added event task runs with no edge](renamed-event-task-runs.md)
 - [The history told a retried call twice](retried-call-is-told-twice.md)
 - [Returning host brings back conditions](returning-host-brings-back-conditions.md)
 - [Saved captures vanished after descriptors had run out](saved-captures-vanish.md)
 - [A saved capture came back short with no warning](short-capture-gives-no-warning.md)
+- [A host that is slow to exit is started again after a shutdown](shutdown-is-undone-by-a-slow-exit.md)
 - [A silent name server held up the status and a stop](silent-name-server-holds-up-status.md)
 - [Slow task misses the trip bit](slow-task-misses-the-trip-bit.md)
 - [One stale moment froze the time stamps](stale-moment-freezes-times.md)
@@ -855,6 +960,7 @@
 ### Takeovers
 
 - [An input that the program assigns was scaled again](assigned-input-is-scaled-again.md)
+- [An axis is not told that its position has another source](axis-is-not-told-of-another-source.md)
 - [Check passes a slow scan](check-passes-a-slow-scan.md)
 - [A copy kept claiming a controller that ran well elsewhere](claim-with-no-voters-never-ends.md)
 - [A controller with no couplers showed as protected while one death would lose it](coordinator-protected-with-no-witness.md)
@@ -868,6 +974,7 @@
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)
 - [A late echo was taken for that of the next test](kb11-late-answers.md)
 - [A host's name that moved to another address was never followed](kb24-name-that-moves.md)
+- [A late scan gives a continuous task its whole slice](late-scan-waits-for-a-continuous-task.md)
 - [`verify` called a sound run broken beside a spare that does not record](learner-passes-for-unrecorded-standby.md)
 - [The status shows a coupler's lock only while the program runs](lock-is-hidden-while-stopped.md)
 - [A watchdog of over 65,535 periods was cut short](long-watchdog-cut-short.md)
@@ -885,8 +992,10 @@
 - [Small reads of a large program caused takeovers](n87-small-read-copies-image.md)
 - [A wired input stayed good while its coupler was dead](n93-wired-input-stays-good.md)
 - [A notice switched off the wrong coupler](notice-switches-off-wrong-coupler.md)
+- [A server from before a rebuild took couplers, and served an old Modbus map](old-server-after-a-rebuild.md)
 - [One port segment takes a hosts network](one-port-segment-takes-a-hosts-network.md)
 - [A lane took its own scan for trouble](own-scan-counts-as-lag.md)
+- [Two parted copies hold outputs on, take no stop and fill no free host](parted-copies-depose-each-other.md)
 - [A new program ran on zeros in place of a new coupler's inputs](program-runs-on-a-new-couplers-zeros.md)
 - [Protected with a mute primary](protected-with-a-mute-primary.md)
 - [Protected without a tie breaker](protected-without-a-tie-breaker.md)
@@ -898,6 +1007,7 @@
 - [A `stay_safe` coupler that was replaced during a stop could need a reset](replaced-stay-safe-coupler-is-locked.md)
 - [A replay took any wiring that gave the recorded outputs](replay-takes-any-wiring.md)
 - [A reset from before a rebuild could be replayed](reset-replayed-after-a-rebuild.md)
+- [After an outage of the hosts' network, a restart beats a standby that has every scan](restart-beats-a-live-copy.md)
 - [A restarted field does not drive a coupler whose removal is held up](restarted-field-leaves-a-leaving-coupler.md)
 - [A coupler that one deploy brings back is switched off early for the next](returning-coupler-is-switched-off.md)
 - [Returning couplers stay unused](returning-couplers-stay-unused.md)
@@ -909,6 +1019,7 @@
 - [`vplc simulate` crashed on one seed](simulator-crashes-on-a-posted-call.md)
 - [Slow card paces both networks](slow-card-paces-both-networks.md)
 - [A stall can refuse a sound start, setpoint, drain or reset](stall-refuses-sound-commands.md)
+- [A stall within a long watchdog steps a drive's target](stall-steps-a-target.md)
 - [A standby that could not reach the couplers counted as protection](standby-cut-from-couplers.md)
 - [After a fault, the only standby stays in its primary's rack for 20 scans](standby-stays-in-the-primarys-rack.md)
 - [A standby that reached only a minority of the couplers counted as protection](standby-that-reaches-a-minority.md)
@@ -918,6 +1029,8 @@
 - [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)
 - [A stop does not reach couplers while the program waits for a standby](stop-in-a-wait-for-a-standby.md)
 - [A controller that could never go on stayed `unknown`](stuck-copy-is-unknown-for-good.md)
+- [A takeover stops an encoder's slave](takeover-stops-an-encoders-slave.md)
+- [In a short wait for a standby, timers stand still while their outputs stay on](timers-stand-while-outputs-are-held.md)
 - [One trip was counted in every halted scan](trip-counts-in-every-halted-scan.md)
 - [Trips are miscounted](trips-are-miscounted.md)
 - [Under loss, a standby joined fragments of two encodings of one scan](two-encodings-are-joined.md)
