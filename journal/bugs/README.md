@@ -133,7 +133,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 
-## Closed: 873
+## Closed: 891
 
 ### Access
 
@@ -159,6 +159,7 @@
 - [Equal REALs can compare as unequal after arithmetic](equal-reals-can-compare-as-unequal-after-arithmetic.md)
 - [An exported interface lost its base](exported-interface-loses-its-base.md)
 - [A safety program that is exported by itself runs](exported-safety-program-runs.md)
+- [Healing counts a host that was never up among the three that it keeps](healing-counts-a-newcomer.md)
 - [A stretch between `UID` and `UIE` faults if it begins near a slice's end](held-stretch-faults-now-and-then.md)
 - [An edit gives an edge, a feedback wire or a step another's state](hidden-state-goes-by-order.md)
 - [A host that has missed a growth takes a revoked token](host-that-missed-a-growth-takes-a-revoked-token.md)
@@ -187,6 +188,7 @@
 - [A failure of the flight recorder ended every host](recorder-ends-every-host.md)
 - [`vplc rekey` did not say that a field of 0.4.0 keeps the old key](rekey-silent-on-old-field.md)
 - [A released jog passes a limit](released-jog-passes-a-limit.md)
+- [A controller that is added again gets no witness, or runs on it](returned-controller-and-the-witness.md)
 - [`revoke` voided revisions that were good](revoke-voids-good-revisions.md)
 - [A revoked token's write was made afterwards](revoked-token-finishes-its-write.md)
 - [Coupling again to a rising cam takes its slave back](rising-cam-forgets-its-cycles.md)
@@ -213,6 +215,7 @@
 - [Tags with several indexes count several times](commas-count-as-tags.md)
 - [A disabled OPC UA item never got its tag back](disabled-opcua-item-loses-its-tag.md)
 - [OPC UA writes take a gigabyte in a host with many exposed tags](exposed-list-is-built-for-each-call.md)
+- [A host that cannot take one seat follows no amendment](failed-amendment-leaves-a-stream-stale.md)
 - [With a fault routine, other subscripts fault than without](fault-routine-guesses-subscripts.md)
 - [A force of one bit took a subrange out of its range](force-leaves-subrange.md)
 - [A forced output that VAR_CONFIG wires read as the program's value](forced-wired-output-reads-wrong.md)
@@ -297,6 +300,7 @@
 - [Streams end a limited host](streams-end-a-limited-host.md)
 - [A host serves fewer large streams than was promised](streams-share-too-little-room.md)
 - [Streams took a gigabyte](streams-take-a-gigabyte.md)
+- [`vplc subscribe` goes stale when a stand-in takes over](subscribe-misses-a-stand-in.md)
 - [A subscription stays stale on a slow link](subscribe-stale-on-slow-link.md)
 - [A host that thawed made other hosts' streams stale](thawed-host-blinds-streams.md)
 - [The prescan repeats a subroutine for each JSR](the-prescan-repeats-a-subroutine-for-each-jsr.md)
@@ -348,6 +352,7 @@
 - [A deploy with no etcd reached only one machine](deploy-without-etcd-splits-hosts.md)
 - [An element follows the wrong one of two names of its index](element-follows-the-wrong-name.md)
 - [A replacement that is set up as new can lose a deploy](empty-folder-passes-for-new.md)
+- [A new instance that its owner's `FB_init` enters in a list never runs](entered-instance-never-runs.md)
 - [A full etcd stayed full, and two plants shared keys](etcd-stays-full-or-is-shared.md)
 - [A test waited for a full etcd to be healthy](etcd-test-waits-for-health.md)
 - [A deploy that had failed took effect later, with no word of that](failed-deploy-takes-effect-later.md)
@@ -364,6 +369,7 @@
 - [A former host that could start nothing held up a boot without etcd](former-host-holds-up-boot.md)
 - [A deploy that makes a program larger ends every host that is short of memory](growing-deploy-ends-every-host.md)
 - [Each deploy that adds variables leaves two images behind](growing-deploys-keep-two-images.md)
+- [A controller that was healed gets no seat on an added host or witness](healed-controller-gains-no-seat.md)
 - [A hidden flag does not share its variable's retention](hidden-flag-lacks-its-variables-retention.md)
 - [A deploy to a stopped plant left no event](history-omits-stopped-deploy.md)
 - [A state is saved under the layout of an earlier program with the same id](id-omits-names.md)
@@ -481,6 +487,7 @@
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
 - [A host with no seat serves an outdated Modbus map](seatless-host-serves-old-map.md)
+- [What a new instance's `FB_init` writes by `MEMCPY` is undone, unasked](set-up-by-memcpy-is-undone.md)
 - [A `setup` register drove an output of a stopped machine](setup-drives-an-output.md)
 - [`vplc setup` harmed etcd, or called a machine set up that was not](setup-leaves-etcd-short.md)
 - [`SHL(1, 40) > l` and `l < SHL(1, 40)` differed](shift-on-the-left-has-32-bits.md)
@@ -501,6 +508,7 @@
 - [The old program runs after a deploy with `--stopped`, if etcd is down at the start](stopped-deploy-and-late-etcd.md)
 - [A stopped deploy took the stand-ins from a healed controller](stopped-deploy-drops-stand-ins.md)
 - [`--stopped` gives a lost controller an unattended restart](stopped-deploy-restarts-a-lost-machine.md)
+- [A deploy advises a stop of the plant, and is refused again after it](stopped-plant-is-told-to-stop.md)
 - [`deploy --stopped` took another program at a host's port for that host, frozen](taken-port-counts-as-frozen-host.md)
 - [A TOF that a deploy made a TON was done at once](timer-of-another-kind.md)
 - [The trial of a backup restored it into the live plant](trial-of-a-backup-reaches-the-plant.md)
@@ -692,6 +700,7 @@
 - [In OpenPLC 4 a second block reads an old result](in-openplc-4-a-second-block-reads-an-old-result.md)
 - [A longer string given to a VAR_IN_OUT is read short, and cut](in-out-cuts-longer-string.md)
 - [A renumbered enumeration shifts an array that it indexes indirectly](indirect-index-shifts-an-array.md)
+- [After `ABS`, an infinite real converts to 0 or a negative time](infinite-magnitude-converts-to-zero.md)
 - [An inhibited Logix task left its motor on](inhibited-task-is-not-prescanned.md)
 - [Packing pragmas were ignored (KB13)](kb13-packing-is-ignored.md)
 - [A host that was started on a block with no `word_order` guessed (KB8)](kb8-host-guesses-word-order.md)
@@ -743,6 +752,7 @@
 - [Pointers and wider variables missed a variable that shared a member's memory](shared-variable-leaves-its-area.md)
 - [A shortened Logix string keeps its length](shortened-logix-string.md)
 - [A sliced task undoes what others wrote to the other bits of an output word](sliced-task-undoes-other-bits.md)
+- [A short function takes minutes to compile once it is in a slow task](sliced-unit-compiles-for-minutes.md)
 - [Slow task loses latched pulses](slow-task-loses-latched-pulses.md)
 - [Some ordinary text of CODESYS is refused](some-ordinary-text-of-codesys-is-refused.md)
 - [Some text of OpenPLC 3 is refused](some-text-of-openplc-3-is-refused.md)
@@ -764,12 +774,14 @@
 
 ### Links
 
+- [A PROGRAM that is added to a receiver puts a held link back to `initial`](added-program-resets-a-held-link.md)
 - [Dead senders block drains](dead-senders-block-drains.md)
 - [A held link that is added in a stop is not waited for](held-link-added-in-a-stop.md)
 - [Held link runs on a declared value](held-link-runs-on-a-declared-value.md)
 - [A link's held value was outside the memory checksum](kb12-held-value-outside-checksum.md)
 - [A program ran on a new coupler's zeros, or a changing link's old value](kb7-new-coupler-or-link-unawares.md)
 - [A safety module's output keeps its saved TRUE](left-out-safety-output-stays-on.md)
+- [While a deploy reorders an enumeration, a valid link gives another product's element](link-gives-another-products-element.md)
 - [A link's target could be written by way of its structure](link-target-written-through-parent.md)
 - [A link to a wired output member did nothing](link-to-output-member-does-nothing.md)
 - [Replay crashed on a controller that receives a link](n106-replay-crashes-on-links.md)
@@ -832,11 +844,13 @@
 - [A hold is ignored or forgotten once the revisions are lost](hold-lost-with-revisions.md)
 - [A hold is confirmed on one disk of two](hold-on-half-of-the-disks.md)
 - [A hung disk keeps a host from stopping](hung-disk-keeps-a-host-from-stopping.md)
+- [One spare whose disk hangs stops all healing of a controller](hung-disk-stalls-healing.md)
 - [The old run after a forced resume (KB2)](kb2-old-run-after-forced-resume.md)
 - [The suite's audit ignored a resume after one fault](kb38-audit-ignores-a-needed-resume.md)
 - [Two families had been narrowed to pass (KB39)](kb39-narrowed-families.md)
 - [A changed seat and a forgetful disk began a first run (KB4)](kb4-first-run-beside-a-silent-state.md)
 - [A controller that was left out of the plant for one run came back `lost`](left-out-controller-comes-back-lost.md)
+- [A controller that is down to one host cannot be resumed from an older log](lone-controller-cannot-be-resumed.md)
 - [A controller that gave up its standbys needed a forced resume](lone-disk-seems-old-after-a-rebuild.md)
 - [One bad disk and a late host started an old run](n1-bad-disk-restarts-old-run.md)
 - [One `vplc resume --lost` started stopped machines, and hid what was lost](n10-resume-lost-starts-stopped.md)
@@ -892,6 +906,7 @@
 - [Writes are lost if two disks go back](two-disks-go-back.md)
 - [The simulator reported a lost write and a wrong time, and both were false](two-false-findings-of-the-simulator.md)
 - [The repeat of a write that a forced resume undid stays `unknown`](undone-write-stays-unknown.md)
+- [An added controller does not start if one of its hosts has never had a seat](unused-host-holds-up-a-new-controller.md)
 - [`vplc up` begins afresh if its volume is not mounted](up-formats-an-unmounted-volume.md)
 - [With whole images, a disk that is slower than a period confirms no write](whole-images-confirm-no-write.md)
 
@@ -964,6 +979,7 @@
 - [Check passes a slow scan](check-passes-a-slow-scan.md)
 - [A copy kept claiming a controller that ran well elsewhere](claim-with-no-voters-never-ends.md)
 - [A controller with no couplers showed as protected while one death would lose it](coordinator-protected-with-no-witness.md)
+- [A deploy of first standbys ends before they have a copy](deploy-ends-before-the-first-standby.md)
 - [A drain hung while one line's couplers were off](drain-hangs-while-couplers-are-off.md)
 - [With all couplers off, the drain of a standby's host never ended](drain-never-ends-with-couplers-off.md)
 - [A drained host becomes a standby at the next takeover](drained-host-takes-a-copy.md)
@@ -971,6 +987,7 @@
 - [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A controller was `lost` while its heir was about to take over](heir-passes-for-lost.md)
 - [Host needs both cards to start](host-needs-both-cards-to-start.md)
+- [A host that has missed a move takes the tie-breaker away](host-that-missed-a-move-takes-the-vote.md)
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)
 - [A late echo was taken for that of the next test](kb11-late-answers.md)
 - [A host's name that moved to another address was never followed](kb24-name-that-moves.md)
@@ -1035,5 +1052,6 @@
 - [Trips are miscounted](trips-are-miscounted.md)
 - [Under loss, a standby joined fragments of two encodings of one scan](two-encodings-are-joined.md)
 - [A wait for a standby sends no `safe`](wait-for-standby-leaves-devices-on.md)
+- [Drains and turns count a witness as a standby](witness-counts-as-a-standby.md)
 - [One rack's loss stopped a controller with no couplers](witness-shares-a-rack.md)
 - [A write that waited in vain for a standby ended as `unknown`](write-without-standby-ends-unknown.md)
