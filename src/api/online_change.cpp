@@ -179,6 +179,7 @@ client::Reply plan_change(const Backend& backend, const plant::Controller& contr
     change.plan.give_up_steps(
         [&](const std::string& loss) { return target->consent.losses.contains(loss); });
     if (const auto risks = target->consent.beyond(change.plan.risks()); !risks.empty()) {
+      installer.note_lack_of_consent();
       return refusal("no deploy with --accept-loss has shown that " + risks.front());
     }
     return client::Reply{.result = client::Result::done};

@@ -237,6 +237,8 @@ int run() {
   plant::Plant plant = plant::load(plant_file);
   const deploy::Revision stored = deploy::newest_known(plant);
   if (stored.number == 0) deploy::require_plain_name(plant);
+  // A plant that has keys must get a new token, whatever the newest rules say of its programs.
+  if (plant::has_host_key(plant)) plant::create_keys(plant);
   const bool starts = review(plant, stored);
   if (stored.number > 0 && stored.level < kNewestLevel) {
     fmt::print(

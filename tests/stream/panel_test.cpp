@@ -16,17 +16,22 @@ TEST(PanelWriteBesideADeploy, IsRefusedOnlyIfItsTagsAreExposedInAnotherWay) {
   std::vector<plant::Exposed> tags{
       {.name = {"line", "Run"}, .writable = true, .modbus = {.coil = 3}}};
   plant.scada.tags = plant::ExposedTags(tags);
-  const client::Call call{.verb = client::Verb::write,
-                          .tags = {"Run"},
-                          .via = kViaModbus,
-                          .revision = 1,
-                          .panel = replica::PanelCommand{.map = map_of({{"Run"}}, "line", plant)}};
+  client::Call call{.verb = client::Verb::write,
+                    .tags = {"Run"},
+                    .via = kViaModbus,
+                    .revision = 1,
+                    .panel = replica::PanelCommand{.map = map_of({{"Run"}}, "line", plant)}};
   tags.push_back({.name = {"line", "Speed"}, .writable = true, .modbus = {.first_register = 3}});
   plant.scada.tags = plant::ExposedTags(tags);
   EXPECT_FALSE(judge_write(call, "line", 2, 0, plant));
   tags[0].modbus.coil = 4;
   plant.scada.tags = plant::ExposedTags(tags);
   EXPECT_TRUE(judge_write(call, "line", 2, 0, plant));
+  // A host of a line that the plant has left may have a higher number.
+  call.revision = 3;
+  EXPECT_TRUE(judge_write(call, "line", 2, 0, plant));
+  call.panel->map = map_of({{"Run"}}, "line", plant);
+  EXPECT_FALSE(judge_write(call, "line", 2, 0, plant));
 }
 
 TEST(Arrivals, EachRequestIsDatedByTheLastLookThatDidNotFindIt) {

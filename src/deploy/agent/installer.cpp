@@ -748,12 +748,20 @@ void Installer::catch_up() {
   std::optional<Revision> revision = fetch();
   const std::uint64_t newest = revision ? revision->number : kept_->newest();
   accept_for_fields(newest);
+  note_that_it_runs();
   if (newest != number_ || !supplied_) {
     take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
   }
   host_->standing().confirm();
   peer_has_left_own_ = false;
   if (awaits_word_.exchange(false)) release_seats();
+}
+
+void Installer::note_that_it_runs() try {
+  if (!has_noted_run_) note_host(local_);
+  has_noted_run_ = true;
+} catch (const std::runtime_error&) {
+  // The next look tries again.
 }
 
 void Installer::accept_for_fields(std::uint64_t number) try {
@@ -991,7 +999,7 @@ std::vector<std::string> Installer::unaccepted_risks(const std::string& controll
   if (!running || !targets_.contains(controller)) return {};
   // The deploy has compared these two, and planning that again would slow every change.
   const auto earlier = earlier_targets_.find(controller);
-  if (earlier != earlier_targets_.end() &&
+  if (lacked_consent_in_ != number_ && earlier != earlier_targets_.end() &&
       earlier->second.edition == host::edition_of(*running).id) {
     return {};
   }

@@ -125,6 +125,9 @@ class Installer {
   [[nodiscard]] Signs signs() const;
   /// By name, the controllers that do not start for want of consent. See host::Host.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> unaccepted_losses() const;
+  /// It has refused a change whose losses the deploy did not show, as that of an earlier release
+  /// may not. So its holdings name them, for the next deploy.
+  void note_lack_of_consent() { lacked_consent_in_ = number_.load(); }
   /// A deploy is at work, and changes the controllers in an order of its own.
   void note_attendance() { attended_until_ = Instant::clock::now() + kAttendance; }
   [[nodiscard]] bool attended() const { return Instant::clock::now() < attended_until_.load(); }
@@ -200,6 +203,8 @@ class Installer {
   void hear_peers();
   /// See acceptance.hpp.
   void accept_for_fields(std::uint64_t number);
+  /// See `note_host`.
+  void note_that_it_runs();
   void catch_up();
   /// Gives the lanes the addresses of hosts and segments whose names had none, and of hosts that
   /// have moved.
@@ -276,12 +281,15 @@ class Installer {
   /// Held while it fetches and compiles.
   std::mutex work_mutex_;
   bool awaits_fields_ = false;
+  bool has_noted_run_ = false;
   /// The revision that it last accepted. The archive may lose that, as when it is restored.
   std::uint64_t accepted_ = 0;
   Instant accept_again_at_;
   Instant fields_know_at_ = kNever;
   std::atomic<bool> starts_released_ = false;
   std::atomic<std::uint64_t> number_ = 0;
+  /// The revision of the last `note_lack_of_consent`.
+  std::atomic<std::uint64_t> lacked_consent_in_ = 0;
   /// False if the host started from a revision, and its seats have yet to be offered that.
   std::atomic<bool> supplied_ = true;
   /// The host's copies have been compared with the archive, since that last failed.

@@ -37,8 +37,7 @@ bool Delivery::reach(const plant::Host& host, const std::string& controller) {
 
 std::optional<Revision> Delivery::leave_with(const plant::Host& host) const try {
   const fs::path data = data_folder_in_use(plant_, host);
-  // No deploy has seen a host of this plant, so it has yet to run.
-  if (newest_.seats_unchecked && !exists(data)) return head_only(newest_);
+  if (is_yet_to_run_ && !exists(data)) return head_only(newest_);
   const fs::path folder = data / "revisions";
   const std::unique_ptr<Archive> kept = folder_archive(folder);
   Revision own = kept->get(kept->newest());
@@ -75,7 +74,7 @@ fs::path delivered_in(const fs::path& folder) {
 
 bool take_delivery(const fs::path& folder, const Revision& own) {
   const std::optional<Revision> delivered = read_copy(delivered_in(folder));
-  if (!delivered || !supersedes(*delivered, own)) return false;
+  if (!delivered || !supersedes(*delivered, own) || lowers_the_level(*delivered, own)) return false;
   if (own.number > 0 && std::ranges::count(delivered->ancestors, identity_of(own)) == 0) {
     throw ArchiveDown(fmt::format(
         "a deploy has left it revision {}, which does not follow from its own, so it needs etcd",

@@ -9,8 +9,10 @@ namespace vplc::deploy {
 class Delivery {
  public:
   /// `newest` is that of `archive`, and `plant` has its description. All must outlive this.
-  Delivery(const plant::Plant& plant, const Archive& archive, const Revision& newest)
-      : plant_(plant), archive_(archive), newest_(newest) {}
+  /// Only in a plant that `is_yet_to_run` does a missing data folder prove that a host has none.
+  Delivery(const plant::Plant& plant, const Archive& archive, const Revision& newest,
+           bool is_yet_to_run)
+      : plant_(plant), archive_(archive), newest_(newest), is_yet_to_run_(is_yet_to_run) {}
 
   /// Whether that host, which does not run, would now start no other program of the controller.
   bool reach(const plant::Host& host, const std::string& controller);
@@ -23,6 +25,7 @@ class Delivery {
   const plant::Plant& plant_;
   const Archive& archive_;
   const Revision& newest_;
+  const bool is_yet_to_run_;
   std::map<std::string, std::optional<Revision>> hosts_;
 };
 

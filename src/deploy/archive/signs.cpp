@@ -68,6 +68,10 @@ std::string prefix_of(const plant::Plant& local) {
   return "/vplc/" + local.name + "/running/";
 }
 
+std::string key_of_any_host(const plant::Plant& local) {
+  return to_base64("/vplc/" + local.name + "/has-run");
+}
+
 /// One key has all the signs of a process. It is written only when they change, since etcd keeps
 /// every write until it is compacted.
 class Lease {
@@ -164,6 +168,16 @@ Signs shown_of(const plant::Plant& local, Signs asked) {
     std::erase_if(asked, [&](const std::string& sign) { return !all.contains(sign); });
   }
   return asked;
+}
+
+void note_host(const plant::Plant& local) {
+  if (!local.etcd.empty() && !has_had_a_host(local))
+    EtcdGateway(local).ask("put", {{"key", key_of_any_host(local)}, {"value", ""}});
+}
+
+bool has_had_a_host(const plant::Plant& local) {
+  return !local.etcd.empty() &&
+         EtcdGateway(local).ask("range", {{"key", key_of_any_host(local)}}).contains("kvs");
 }
 
 }  // namespace vplc::deploy

@@ -33,4 +33,9 @@ inline constexpr Duration kWordOfArchive = std::chrono::seconds(5);
 /// Those of `asked` that some process shows. Throws std::runtime_error if etcd does not answer.
 Signs shown_of(const plant::Plant& local, Signs asked);
 
+// One sign lasts, and only etcd has it: some host of the plant has run. Both of these throw
+// std::runtime_error if etcd does not answer.
+void note_host(const plant::Plant& local);
+bool has_had_a_host(const plant::Plant& local);
+
 }  // namespace vplc::deploy

@@ -170,6 +170,10 @@ void write_note(const fs::path& file, const Base& base) {
 
 }  // namespace
 
+bool has_a_base(const plant::Plant& local) {
+  return exists(note_beside(local));
+}
+
 bool is_based_on(const plant::Plant& local, const Revision& revision) {
   const std::optional<Base> base = read_note(note_to_read(local));
   return base && base->number == revision.number && base->identity == identity_of(revision);

@@ -17,6 +17,8 @@ struct Base : Snapshot {
   bool is_lost = false;
 };
 
+/// Whether the folder has ever been deployed from, pulled into, or made by a backup.
+bool has_a_base(const plant::Plant& local);
 /// Whether the folder has noted that revision, so that there is no news.
 bool is_based_on(const plant::Plant& local, const Revision& revision);
 /// `own` has the folder's files. The newest revision must have a description.

@@ -2,13 +2,17 @@
 
 #include <fmt/core.h>
 
+#include "base/error.hpp"
 #include "deploy/agent/last_start.hpp"
 #include "deploy/agent/left_revisions.hpp"
 #include "deploy/archive/delivery.hpp"
 #include "deploy/archive/shared_folder.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/folder/base.hpp"
 #include "deploy/plan/shapes.hpp"
 #include "deploy/revision/ancestry.hpp"
+#include "plant/keys/keys.hpp"
+#include "st/syntax/source.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -129,6 +133,30 @@ void Recovery::put_back(Archive& archive) const {
 
 std::optional<Recovery> find_recovery(const plant::Plant& local, const Revision& archived) {
   return Search(local, archived).run();
+}
+
+std::set<std::string> lines_under_unknown_rules(const plant::Plant& local) try {
+  const auto has_had_one = [&](const plant::Host& host) {
+    std::error_code closed;
+    const fs::path data = data_folder_in_use(local, host);
+    return exists(data / "retained.log", closed) && has_had_a_revision(data);
+  };
+  // No revision has older rules than the release that made the keys.
+  const Level oldest = plant::level_of_keys(local);
+  if (oldest >= local.rules ||
+      !(has_a_base(local) || std::ranges::any_of(local.hosts, has_had_one)))
+    return {};
+  std::set<std::string> lines;
+  for (const auto& program : plant::check_programs(local)) {
+    for (const std::string& line : program->changes()) {
+      for (const Level since : {Level::k0_8, Level::k0_9}) {
+        if (since > oldest && line.ends_with(st::mark_of_rule(since))) lines.insert(line);
+      }
+    }
+  }
+  return lines;
+} catch (const InputError&) {
+  return {};  // It cannot have run under the newest rules.
 }
 
 fs::path backup_copy_beside(const fs::path& plant_file) {

@@ -28,6 +28,10 @@ struct Recovery {
 /// It asks no host. `local` has all of each controller.
 std::optional<Recovery> find_recovery(const plant::Plant& local, const Revision& archived);
 
+/// For a plant whose archive is empty, and of whose revisions there is no copy. If it has had some,
+/// these are the lines of its programs that may have meant something else under their rules.
+std::set<std::string> lines_under_unknown_rules(const plant::Plant& local);
+
 /// A whole backup of a plant with etcd has its newest revision there, beside the description.
 std::filesystem::path backup_copy_beside(const std::filesystem::path& plant_file);
 

@@ -135,6 +135,23 @@ void warn_of_earlier_fields(const Proposal& proposal) {
   }
 }
 
+/// With no copy of any revision and no host to ask, the rules are a guess.
+void require_known_rules(const Proposal& proposal) {
+  if (proposal.newest.number > 0 || !is_silent(proposal.rollout->status())) return;
+  const std::set<std::string> lines = lines_under_unknown_rules(proposal.own.plant);
+  if (lines.empty()) return;
+  fmt::print(
+      "The plant's revisions are lost, and with them its rules. This goes by those of {}, on which "
+      "these lines depend:\n  ! {}\n",
+      name_of(proposal.wanted.rules), fmt::join(lines, "\n  ! "));
+  std::fflush(stdout);
+  if (proposal.options.accept_loss) return;
+  throw std::runtime_error(
+      "nothing was changed, since the lines marked ! may get another meaning. Deploy on a machine "
+      "that has a host's data folder, or a backup with its `revisions`. To go ahead here, add "
+      "--accept-loss");
+}
+
 /// One that stands still has been given a new run instead.
 void require_no_obstacles(const Proposal& proposal, const ProgramPairs& programs) {
   SettingsObstacles obstacles(proposal.before);
@@ -187,6 +204,7 @@ bool review(Proposal& proposal) {
   require_safety(proposal, proposal.balanced(), proposal.rollout->settled_status(),
                  running.number > 0);
   require_no_obstacles(proposal, shown.programs);
+  require_known_rules(proposal);
   if (!change.displaced.empty()) {
     throw std::runtime_error(fmt::format(
         "nothing was changed: the gaps of removed couplers leave those of {} no room to keep their "

@@ -4,6 +4,7 @@
 
 #include "base/bits.hpp"
 #include "deploy/archive/delivery.hpp"
+#include "deploy/archive/signs.hpp"
 #include "deploy/revision/layout.hpp"
 
 namespace vplc::deploy {
@@ -45,7 +46,10 @@ std::map<std::string, std::string> deliver_to_stopped(
                                ? proposal.newest
                                : proposal.past().revision(newest.number - 1).value_or(Revision());
   const plant::Plant earlier_plant = plant_of(earlier, proposal.after, plant::seated_on({}));
-  Delivery delivery(proposal.after, *proposal.archive, newest);
+  const bool has_run = !newest.seats_unchecked || has_had_a_host(proposal.own.plant) ||
+                       (proposal.recovery && !proposal.recovery->is_rebuild);
+  const bool ran_from_files = proposal.newest.description.empty() && has_run;
+  Delivery delivery(proposal.after, *proposal.archive, newest, !has_run);
   std::map<std::string, std::string> reasons;
   for (const std::uint32_t index : at_rest) {
     const plant::Controller& controller = plant.controllers[index];
@@ -69,9 +73,8 @@ std::map<std::string, std::string> deliver_to_stopped(
     const bool is_held = 2 * lacking.size() < controller.seats.size() &&
                          (counted_lacking == 0 || 2 * counted_lacking < counted);
     // One that is new has no older program to start.
-    if (is_held || !proposal.newest.controllers.contains(controller.name)) {
+    if (is_held || !(ran_from_files || proposal.newest.controllers.contains(controller.name)))
       continue;
-    }
     reasons[controller.name] = fmt::format(
         "it is not on the disk of {}, for a start while etcd is down", fmt::join(lacking, ", "));
   }

@@ -14,6 +14,7 @@
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_settings.hpp"
 #include "deploy/revision/ancestry.hpp"
+#include "deploy/revision/last_change.hpp"
 #include "deploy/rollout/field_call.hpp"
 #include "deploy/rollout/fresh_faults.hpp"
 #include "deploy/rollout/given_up.hpp"
@@ -105,7 +106,8 @@ class Transaction {
     // Even if this changed none: hosts may have done so while it waited for a silent one.
     if (!options_.stopped)
       require_no_fresh_faults(proposal_.before, earlier, proposal_.after, unchanged, changed_at_);
-    if (options_.keep_revisions > 0) delete_old_revisions();
+    if (options_.keep_revisions > 0)
+      delete_old_revisions(std::max(options_.keep_revisions, needed_for_rollback()));
     require_all_moved(outcome_.unmoved);
     await_first_standbys(proposal_);
     return outcome_.unproven.empty() ? Result::done : Result::only_recorded;
@@ -113,13 +115,28 @@ class Transaction {
     // A full etcd still deletes, and nothing else can make room.
     if (options_.keep_revisions > 0 &&
         std::string_view(error.what()).find(kEtcdIsFull) != std::string_view::npos)
-      delete_old_revisions();
+      delete_old_revisions(options_.keep_revisions);
     throw;
   }
 
  private:
-  void delete_old_revisions() {
-    fmt::print("Old revisions deleted: {}\n", archive_.keep_only(options_.keep_revisions));
+  void delete_old_revisions(std::uint64_t kept) {
+    fmt::print("Old revisions deleted: {}\n", archive_.keep_only(kept));
+  }
+
+  /// How many of the newest revisions. A rollback passes over those that change nothing, such as
+  /// holds.
+  [[nodiscard]] std::uint64_t needed_for_rollback() const try {
+    std::uint64_t first = newest().number;
+    const Revision last = last_change(newest(), [&](std::uint64_t number) {
+      first = std::min(first, number);
+      return archive_.get(number);
+    });
+    return last.number > 1 ? newest().number - first + 1 : 0;
+  } catch (const ArchiveDown&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    return 0;  // It could not be made as it is.
   }
 
   /// This is done with no changes too, for a host that could not get its code the last time.

@@ -1,6 +1,7 @@
 """After revisions are lost or put back, the plant goes on with the line that it had."""
 
 import shutil
+import time
 
 from deploy import test_behind, test_lost_lines
 from reshape.test_healing import HealingCase
@@ -147,8 +148,8 @@ class ConsentTest(test_lost_lines.VersionCase):
         self.start_hosts()
         self.wait_for_hosts()
         self.wait_for_state("lost")
-        resumed = self.run_vplc("resume", self.plant, "steady").stdout
-        self.assertIn("Restored cycle", resumed)
+        time.sleep(test_lost_lines.SECONDS_TO_FOLLOW)
+        self.assertIsNone(self.status()["controllers"]["steady"]["primary"])
 
 
 class OldFolderTest(test_lost_lines.VersionCase):
@@ -240,4 +241,12 @@ class HealedTest(HealingCase):
         self.hosts[self.newcomer] = number
         self.lines = {"other": {"port": 2}}
         self.deploy("--stopped")
+        self.assertIn(self.newcomer, self.revisions()[-1]["placements"]["steady"]["seats"])
+
+    def test_a_controller_that_was_removed_at_a_desk_returns_with_its_stand_in(self):
+        line, self.lines = self.lines["steady"], {"other": {"port": 2}}
+        test_behind.AlarmCase.deploy_with_no_copy(self)
+        self.start_apart()
+        self.lines["steady"] = line
+        self.deploy()
         self.assertIn(self.newcomer, self.revisions()[-1]["placements"]["steady"]["seats"])

@@ -5,6 +5,7 @@ import shutil
 from unittest import mock
 
 from deploy import test_behind, test_lost_lines
+from with_etcd import WithEtcd
 
 
 class StoppedCase(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
@@ -118,6 +119,22 @@ class LateEtcdTest(StoppedCase):
         self.wait_for(lambda: self.log().count("so it needs etcd") == 3, "all to wait")
         self.start_etcd()
         self.assert_runs(2)
+
+
+class FirstDeployTest(test_lost_lines.VersionCase, WithEtcd):
+    def test_one_from_another_folder_is_only_recorded_if_the_plant_has_run(self):
+        self.heading += self.place_etcd()
+        self.start_etcd()
+        self.describe()
+        self.start_apart()
+        self.stop_plant()
+        desk = self.folder / "desk"
+        shutil.copytree(self.folder / "keys", desk / "keys")
+        self.edit(2)
+        shutil.copy(self.folder / "counter.st", desk)
+        done = StoppedCase.deploy_stopped(self, shutil.copy(self.plant, desk))
+        self.assertEqual(done.returncode, 3)
+        self.assertIn("steady: it is not on the disk of", done.stderr)
 
 
 class FieldTest(StoppedCase):
