@@ -31,7 +31,26 @@ std::size_t skip_string(std::string_view text, std::size_t at) {
     if (text[at] == quote && text.substr(at).starts_with(closing)) break;
     if (quote == '"' && text[at] == '\\') ++at;
   }
+  // Up to two quotes may stand just before the three that close it.
+  while (closing.size() > 1 && at + 3 < text.size() && text[at + 3] == quote) ++at;
   return at + closing.size();
+}
+
+/// The parser goes one call deeper for each part of a dotted key, and has no limit of its own.
+void refuse_deep_keys(const std::filesystem::path& file, std::string_view text) {
+  constexpr std::size_t kMostParts = 32;
+  std::size_t parts = 1;
+  for (std::size_t at = 0; at < text.size();) {
+    const char each = text[at];
+    if (each == '\n' || each == '=' || each == ',') parts = 1;
+    if (each == '.' && ++parts > kMostParts) {
+      throw InputError(fmt::format("{}:{}: a key may have at most {} parts", file.string(),
+                                   std::ranges::count(text.substr(0, at), '\n') + 1, kMostParts));
+    }
+    at = each == '#'                   ? text.find('\n', at)
+         : each == '"' || each == '\'' ? skip_string(text, at)
+                                       : at + 1;
+  }
 }
 
 }  // namespace
@@ -58,6 +77,7 @@ void refuse_based_numbers(const std::filesystem::path& file, std::string_view te
 }
 
 toml::table parse_toml(const std::filesystem::path& file, std::string_view text) {
+  refuse_deep_keys(file, text);
   try {
     return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {
