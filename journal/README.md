@@ -39,6 +39,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A successor carries a PROFINET connection on under its MAC address | [PROFINET](profinet.md), [its simulated stations and GSDML](profinet-tools.md) |
 | Clients | A call happens once, and only hosts make its id | [Calls](calls.md), [ids](ids.md), [the order of changes](order-of-changes.md) |
 | | A pulse is a property of its tag, and panels have one rule for conflicts | [Presses](presses.md), [panels](panel-conflicts.md) |
+| | A stop refuses the starts that were sent before it, and presses are a list in the ledger | [One order of commands](one-order-of-commands.md) |
 | | A subscription holds a whole plant, and exposed tags may be patterns | [Many tags](many-tags.md) |
 | | The status says only what it has evidence for | [Proven status](proven-status.md) |
 | Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [simulated devices](device-simulator.md), [the audit](audit.md) |

@@ -846,3 +846,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `test_an_old_data_folder_catches_up_after_lost_revisions` is no longer an expected failure | It waits until the host has left its line. Its deploy finds no copy, so the other hosts start with `--accept-loss` |
 | `LogTest.CountsAsFormattedOnlyOnceEverySeatHasCaughtUp` no longer says that a log with no seat stays unknown. A new test says the opposite | That [held up new controllers](bugs/unused-host-holds-up-a-new-controller.md) |
 | The simulator's auditor lets a program's time go on in a scan that only waits for a standby while outputs are held, and demands that this ends within half a second or three periods | That is the fix for [timers in a short wait](bugs/timers-stand-while-outputs-are-held.md) |
+| `tests/sim/press_test.cpp` is written anew, with a real program in place of a stated length. It takes in the cases of presses from both `task_slice_test.cpp` and `tests/st/press_test.cpp` | Presses no longer have a length of their own. Each task now counts its edges. A change no longer waits for the pause after a press, since it carries that |
+| `test_presses.py` expects a stop in a halt to be confirmed, and to outlast a deploy | That is the demand of its former expected failure |
+| `AStopPressRefusesTheStartsThatWaitedAheadOfItAndNoLaterOne` became `AStopRefusesTheStartsThatWereSentBeforeItAndNoLaterOne`, and `panel_writes_test.cpp` became `value_writes_test.cpp` | No press waits in the primary. A repeat is refused in one case more |
+| `GiveATagForEachControllerThatMatches` looks at each tag's `momentary` | The index of such tags is gone |

@@ -15,7 +15,7 @@ import { isSame, shapeOf, statusOf, valueOf } from "./values.js";
 const ANY_RANK = -2;
 const SCALAR = -1;
 
-/** @typedef {{controller: string, tag: string, writable: boolean}} Exposed */
+/** @typedef {{controller: string, tag: string, writable: boolean, stop_value?: number}} Exposed */
 /** @typedef {{epoch: number, cycle: number}} Scan */
 /** @typedef {Scan & {time: string, controller: string, changes: import("./values.js").Change[]}} Line */
 
@@ -25,6 +25,8 @@ export class Tag {
     this.controller = controller;
     this.name = name;
     this.writable = false;
+    /** @type {number | undefined} The value that stops something. */
+    this.stopValue = undefined;
     /** The program holds its text so. */
     this.isLatin1 = false;
     /** A disabled item is no watcher, and may be enabled again. */
@@ -217,6 +219,7 @@ export class Tags {
       controller.tags.set(each.tag, tag);
       this.byName.set(`${each.controller}.${each.tag}`, tag);
       tag.allow(each.writable);
+      tag.stopValue = each.stop_value;
     }
   }
 

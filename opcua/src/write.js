@@ -1,4 +1,5 @@
 // One write, which is made at most once, whatever becomes of the hosts.
+import { performance } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { StatusCodes } from "node-opcua";
 
@@ -39,16 +40,23 @@ export class Write {
     this.id = "";
   }
 
-  /** Fetches its id, and changes nothing. @returns {Promise<Outcome>} */
-  async prepare() {
-    const { status, body } = await this.repeat({ path: `${this.path}/id` });
+  /**
+   * Fetches its id, and changes nothing.
+   * @param {number} [asked] By performance.now(). A start is refused if a stop was made after this.
+   * @returns {Promise<Outcome>}
+   */
+  async prepare(asked = performance.now()) {
+    const { status, body } = await this.repeat(() => ({
+      path: `${this.path}/id`,
+      headers: { "Vplc-Waited": String(Math.floor(performance.now() - asked)) },
+    }));
     this.id = body.id;
     return { status: status === OUTCOME_UNKNOWN ? StatusCodes.BadNoCommunication : status, body };
   }
 
   /** Only once it is prepared. @param {string} tag @param {string} literal */
   make(tag, literal) {
-    return this.repeat({
+    return this.repeat(() => ({
       method: "PUT",
       path: `${this.path}/tags/${encodeURIComponent(tag)}`,
       body: literal,
@@ -57,22 +65,24 @@ export class Write {
         "Vplc-User": encodeURIComponent(this.terms.user),
         "Vplc-Only-Exposed": "1",
       },
-    });
+    }));
   }
 
   /**
-   * @param {Omit<import("./hosts.js").Call, "token" | "signal">} call
+   * @param {() => Omit<import("./hosts.js").Call, "token" | "signal">} describe Gives each attempt.
    * @returns {Promise<Outcome>}
    */
-  async repeat(call) {
+  async repeat(describe) {
     const { token, signal, wanted } = this.terms;
     for (let inDoubt = false; ; this.host++) {
-      const { status, body } = await this.hosts.call(this.host, { ...call, token, signal, wanted });
+      const call = { ...describe(), token, signal, wanted };
+      const { status, body } = await this.hosts.call(this.host, call);
       if (status === 200) return { status: StatusCodes.Good, body };
       const failure = REFUSALS.get(status) || DELAYS.get(status);
       // That a later attempt was not made says nothing of an earlier one.
       if (!failure) inDoubt = true;
-      if (REFUSALS.has(status) || body.forgotten || body.unsaved || !wanted()) {
+      const isFinal = REFUSALS.has(status) || body.forgotten || body.unsaved || body.unseen;
+      if (isFinal || !wanted()) {
         return { status: failure && !inDoubt ? failure : OUTCOME_UNKNOWN, body };
       }
       await sleep(RETRY_MS);

@@ -1,4 +1,6 @@
 // A session's Write requests: which values may be written, and in what order.
+import { performance } from "node:perf_hooks";
+import { setTimeout as sleep } from "node:timers/promises";
 import { AttributeIds, StatusCodes } from "node-opcua";
 import { report } from "./log.js";
 import { literalOf } from "./values.js";
@@ -8,11 +10,21 @@ import { OUTCOME_UNKNOWN, Write } from "./write.js";
 const AT_ONCE = 64;
 /** Of all sessions, for one controller. Behind more, an id grows too old before its write is made. */
 const MOST_UNDER_WAY = 256;
+/** For the writes ahead of it. Those that have not been begun by then are dropped. */
+const LONGEST_WAIT_OF_STOP_MS = 250;
 
 /** @typedef {import("node-opcua").StatusCode} StatusCode */
 /** @typedef {import("node-opcua").WriteValue} WriteValue */
 /** @typedef {import("./tags.js").Tag} Tag */
 /** @typedef {{tag: Tag, value: WriteValue, at: number}} Item */
+/**
+ * One request's items for one controller. `asked` is when it came, by performance.now().
+ * @typedef {{items: Item[], asked: number, isDropped: boolean}} Part
+ */
+/**
+ * A session's parts for one controller that are not over, and when its last stop ended.
+ * @typedef {{open: Map<Part, Promise<void>>, stoppedAt: number}} Queue
+ */
 
 /**
  * The literal to write, or why there is none.
@@ -24,6 +36,26 @@ function vet({ tag, value: { attributeId, indexRange, value } }) {
     return StatusCodes.BadWriteNotSupported;
   if (!tag.shape) return StatusCodes.BadNoCommunication;
   return literalOf(tag.shape, value.value, tag.isLatin1);
+}
+
+/** @param {Item} item */
+function isStop(item) {
+  const literal = item.tag.stopValue === undefined ? undefined : vet(item);
+  return typeof literal === "string" && numberIn(literal) === item.tag.stopValue;
+}
+
+/** A TIME counts in ms, and an LTIME in ns. @param {string} literal */
+function numberIn(literal) {
+  if (literal === "TRUE" || literal === "FALSE") return Number(literal === "TRUE");
+  return parseFloat(literal.slice(literal.indexOf("#") + 1));
+}
+
+/**
+ * Whether all of them have ended within the time that a stop may wait.
+ * @param {Iterable<Promise<void>>} ahead
+ */
+function endInTime(ahead) {
+  return Promise.race([Promise.allSettled(ahead), sleep(LONGEST_WAIT_OF_STOP_MS, false)]);
 }
 
 /** @type {WeakMap<object, {free: number, waiting: ((_?: unknown) => void)[]}>} By controller. */
@@ -47,17 +79,19 @@ export class Writer {
   /** @param {import("./feed.js").Feed} feed */
   constructor(feed) {
     this.feed = feed;
-    /** @type {Map<string, Promise<void>>} By controller, the end of the last request. */
+    /** @type {Map<string, Queue>} By controller. */
     this.queues = new Map();
   }
 
   /**
    * A request waits for the earlier ones to the same controller, so no start overtakes a stop.
+   * One that has a stop waits only for a moment.
    * @param {WriteValue[]} values
    * @param {import("./write.js").Terms} terms
    */
   async write(values, terms) {
     const { tags } = this.feed;
+    const asked = performance.now();
     /** @type {Map<string, Item[]>} */
     const parts = new Map();
     /** @type {StatusCode[]} */
@@ -78,34 +112,46 @@ export class Writer {
     const listed = this.feed.refreshList(terms.signal).catch(() => undefined);
     await Promise.all(
       [...parts].map(([controller, items]) => {
-        const turn = Promise.all([listed, this.queues.get(controller)]).then(async ([host]) => {
-          if (host !== undefined) await this.writePart(items, host, terms, results);
+        const queue = this.queues.get(controller) || { open: new Map(), stoppedAt: 0 };
+        this.queues.set(controller, queue);
+        const part = { items, asked, isDropped: false };
+        const ahead = new Map(queue.open);
+        const turn = listed.then(async (host) => {
+          if (host === undefined) return;
+          if (!items.some(isStop)) await Promise.allSettled(ahead.values());
+          else if (!(await endInTime(ahead.values())))
+            for (const earlier of ahead.keys()) earlier.isDropped = true;
+          await this.writePart(part, queue, host, terms, results);
         });
-        this.queues.set(
-          controller,
-          turn.catch(() => {}),
-        );
-        return turn;
+        queue.open.set(part, turn);
+        return turn.finally(() => queue.open.delete(part));
       }),
     );
     return results;
   }
 
   /**
-   * @param {Item[]} items Of one controller.
+   * @param {Part} part
+   * @param {Queue} queue
    * @param {number} host
    * @param {import("./write.js").Terms} terms
    * @param {StatusCode[]} results
    */
-  async writePart(items, host, terms, results) {
+  async writePart(part, queue, host, terms, results) {
     /** @type {Map<Tag, Promise<void>>} */
     const underWay = new Map();
-    for (const item of items) {
+    let followsStop = false;
+    for (const item of part.items) {
       const { tag, at } = item;
-      if (underWay.has(tag) || underWay.size === AT_ONCE) {
+      const stops = isStop(item);
+      // The controller refuses a start that races a stop, so the two are not sent side by side.
+      if (underWay.has(tag) || underWay.size === AT_ONCE || (followsStop && !stops)) {
         await Promise.all(underWay.values());
         underWay.clear();
+      } else if (stops && !followsStop) {
+        await endInTime(underWay.values());
       }
+      followsStop = stops;
       const literal = vet(item);
       if (typeof literal !== "string") {
         results[at] = literal;
@@ -113,16 +159,18 @@ export class Writer {
       }
       const conclude = (/** @type {import("./write.js").Outcome} */ { status, body }) => {
         results[at] = status;
+        if (stops) queue.stoppedAt = performance.now();
         if (status === StatusCodes.Good)
           return this.noteConfirmed(tag.controller, body, write.host);
         // A client reads the tag to learn whether it was made.
         if (status === OUTCOME_UNKNOWN) this.noteConfirmed(tag.controller, {}, write.host);
         report("write", `${tag.controller.name}.${tag.name} got ${status.name}: ${body.message}`);
       };
-      const write = new Write(this.feed.hosts, host, tag.controller.name, terms);
-      const leave = await takeRoom(tag.controller);
+      const wanted = () => terms.wanted() && (stops || !part.isDropped);
+      const write = new Write(this.feed.hosts, host, tag.controller.name, { ...terms, wanted });
+      const leave = stops ? () => {} : await takeRoom(tag.controller);
       // One at a time, since a host passes on only a few calls for ids at once.
-      const prepared = await write.prepare();
+      const prepared = await write.prepare(Math.max(part.asked, queue.stoppedAt));
       host = write.host;
       const made = prepared.status === StatusCodes.Good ? write.make(tag.name, literal) : prepared;
       underWay.set(tag, Promise.resolve(made).finally(leave).then(conclude));

@@ -30,6 +30,7 @@ for (const [answers, outcome, attempts = answers.length] of [
   [[500, 401], "BadTimeout"],
   [[FORGOTTEN, 200], "BadTimeout", 1],
   [[{ status: 504, body: { unsaved: true } }, 200], "BadTimeout", 1],
+  [[{ status: 504, body: { unseen: true } }, 200], "BadTimeout", 1],
 ]) {
   test(`${JSON.stringify(answers)} is ${outcome}, with one id at one host after another`, async () => {
     const { calls, write } = writeWith([200, ...answers]);
@@ -67,4 +68,53 @@ test("the sessions together keep few enough writes under way for their ids to la
   );
   assert.deepEqual([...new Set(results.flat().map((each) => each.name))], ["Good"]);
   assert.equal(most, 256);
+});
+
+/** A session whose writes of `Run` and `Go` end at once, and those of `Slow` never. */
+function sessionWith(made) {
+  const controller = { name: "line" };
+  const tag = (name, stopValue) => [
+    name,
+    { controller, name, writable: true, shape: shapeOf("BOOL"), stopValue },
+  ];
+  const tags = new Map([tag("Run", 0), tag("Go", 0), tag("Slow")]);
+  const call = async (_, { method, path, body, wanted }) => {
+    if (!wanted() || path.endsWith("Slow")) return { status: 503, body: {} };
+    made.push(method === "PUT" ? `${path.split("/").pop()}=${body}` : "id");
+    await turn();
+    if (method === "PUT") made.push("done");
+    return { status: 200, body: { cycle: 1 } };
+  };
+  const writer = new Writer({
+    hosts: { call },
+    tags: { find: (id) => tags.get(id.value) },
+    refreshList: async () => 0,
+    written: new Set(),
+  });
+  const valueOf = ([name, value]) =>
+    new WriteValue({
+      nodeId: `s=${name}`,
+      attributeId: AttributeIds.Value,
+      value: { value: { dataType: "Boolean", value } },
+    });
+  return async (...pairs) =>
+    (await writer.write(pairs.map(valueOf), { wanted: () => true })).map((each) => each.name);
+}
+
+test("a stop passes the session's writes that do not end, and none of them follows it", async () => {
+  const made = [];
+  const write = sessionWith(made);
+  const all = [write(["Slow", true]), write(["Run", true]), write(["Run", false])];
+  assert.deepEqual((await Promise.all(all)).flat(), [
+    "BadNoCommunication",
+    "BadNoCommunication",
+    "Good",
+  ]);
+  assert.deepEqual(made, ["id", "id", "Run=FALSE", "done"]);
+});
+
+test("a start gets its id only once the stop before it is made", async () => {
+  const made = [];
+  await sessionWith(made)(["Run", false], ["Go", true]);
+  assert.deepEqual(made, ["id", "Run=FALSE", "done", "id", "Go=TRUE", "done"]);
 });

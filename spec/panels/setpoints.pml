@@ -1,12 +1,13 @@
 /* A panel's delayed write overwrites none that was sent later on another connection, and a panel
- * that repeats a refused write gets its turn: src/replica/calls/panel_writes.hpp.
+ * that repeats a refused write gets its turn: src/replica/calls/value_writes.hpp.
  *
  * All connections write one value. Each keeps its order, but may hold requests up for any time, and
  * its panel need not wait for answers. Requests that were held up together come together, so a host
  * knows whether any was on its way when it answered.
  *
  * Both promises cannot be had in full, since a panel that writes in a cycle is always the later one.
- * So a repeat gives way only to a write that has changed the value.
+ * So here a repeat gives way only to a write that has changed the value. The code refuses more: it
+ * also gives way to an unchanged value, until that has been written twice in a row.
  *
  * NO_QUIET, BY_ADDRESS, ONLY_CHANGES and EVERY_WRITE are other rules. */
 

@@ -43,6 +43,7 @@ std::string json_of(std::string_view head, const plant::ExposedTags& tags,
     stream::append_quoted(out += R"(,"tag":)", each.name.tag);
     const bool writable = each.writable && (writer == nullptr ||
                                             writer->may_write(each.name.controller, each.name.tag));
+    if (each.stop_value) out += fmt::format(R"(,"stop_value":{})", *each.stop_value);
     out += writable ? R"(,"writable":true})" : R"(,"writable":false})";
   }
   out += "]}";

@@ -68,10 +68,8 @@ HttpResponse deny(const client::Grant& grant, std::string_view wanted) {
 /// Only hosts write for others, and nobody else may shed their name so.
 void add_origin(const HttpRequest& request, client::Call& call) {
   const std::string via = request.header(client::kViaHeader);
-  const bool is_write =
-      call.verb == client::Verb::write || call.verb == client::Verb::write_several;
   const bool is_host = call.holder == "operate.token" || call.holder == kWithdrawnHolder;
-  if (!is_write || via.empty() || !is_host) return;
+  if (!is_write(call.verb) || via.empty() || !is_host) return;
   const std::size_t space = via.find(' ');
   call.via = via.substr(0, space);
   call.revision = parse_number<std::uint64_t>(via.substr(space + 1)).value_or(0);
@@ -89,7 +87,10 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
   if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
     call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));
   }
-  call.asked = request.connection.sent_after();
+  // Clients keep connections open for their writes, and a start on one must not always be refused
+  // once after a stop on another.
+  call.asked = is_write(call.verb) ? request.connection.came() - kDoubtOfArrival
+                                   : request.connection.sent_after();
   const std::string ticket = request.header(client::kTicketHeader);
   // Whoever has drawn none could not draw another.
   call.ticket = ticket.empty() ? replica::Ticket{Instant::clock::now(), client::kMostLeeway}
@@ -102,7 +103,7 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
 }
 
 bool is_small_write(const HttpRequest& request, client::Verb verb) {
-  return (verb == client::Verb::write || verb == client::Verb::write_several) &&
+  return is_write(verb) &&
          parse_number<std::size_t>(request.header("Content-Length")) <= client::kMaxSmallValueBytes;
 }
 
@@ -279,7 +280,11 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     if (const TokenKeeper::Verdict verdict = identify(token_in(request)); !verdict.grant)
       return turn_away(verdict);
   }
-  if (asks_for_id(call.verb)) call.asked = request.connection.came();
+  if (asks_for_id(call.verb)) {
+    const auto waited = parse_number<std::uint32_t>(request.header(client::kWaitedHeader));
+    call.asked = request.connection.came() -
+                 (waited ? std::chrono::milliseconds(*waited) + kDoubtOfArrival : Duration());
+  }
   // A host that thaws finds requests that were given up long ago, and may have been overtaken.
   const auto wanted = [&] { return !request.connection.abandoned(); };
   if (!wanted()) return respond(caller_gone());

@@ -26,6 +26,8 @@ inline constexpr const char* kLevelHeader = "Vplc-Level";
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 /// Call::has_fresh_id.
 inline constexpr const char* kFreshIdHeader = "Vplc-Fresh-Id";
+/// With a call for an id: for how many ms its change has waited in the client already.
+inline constexpr const char* kWaitedHeader = "Vplc-Waited";
 /// Call::starts.
 inline constexpr const char* kStartHeader = "Vplc-Start";
 /// Call::ticket, as two numbers of ns.
@@ -163,6 +165,9 @@ std::string_view method_of(Verb verb);
 Subject subject_of(Verb verb);
 Role role_of(Verb verb);
 bool is_change(Verb verb);
+inline bool is_write(Verb verb) {
+  return verb == Verb::write || verb == Verb::write_several;
+}
 bool asks_for_id(Verb verb);
 bool is_restart(Verb verb);
 /// A start, resume, drain or undrain: it counts only if nothing later has said the opposite.

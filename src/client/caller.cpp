@@ -214,6 +214,7 @@ Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Leas
   }
   reply.ticket.reset();
   reply.clock.reset();
+  reply.marked_for.reset();
   return reply;
 }
 

@@ -77,8 +77,12 @@ Call question_before(const Call& change) {
 }
 
 bool may_undo_later_stop(const Call& change, const Reply& offer, Instant offered) {
-  return (can_be_overtaken(change.verb) || asks_for_id(change.verb)) && change.asked &&
-         offer.stopped_for && offered - *offer.stopped_for >= *change.asked;
+  // Any write may be a start, but only the primary can tell.
+  const bool may_write = is_write(change.verb) || asks_for_id(change.verb);
+  if (!change.asked || (!may_write && !can_be_overtaken(change.verb))) return false;
+  const std::optional<Duration> age =
+      may_write && offer.marked_for ? offer.marked_for : offer.stopped_for;
+  return age && offered - *age >= *change.asked;
 }
 
 std::string id_from(const plant::Plant& plant, const Call& change, const Reply& offer,

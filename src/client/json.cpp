@@ -300,6 +300,7 @@ Json describe(const Reply& reply) {
 
   if (reply.passed) json["passed"] = true;
   if (reply.stopped_for) json["stopped_for"] = reply.stopped_for->count();
+  if (reply.marked_for) json["marked_for"] = reply.marked_for->count();
   return json;
 }
 
@@ -325,10 +326,11 @@ Reply read_reply(const Json& json) {
   if (json.contains("ticket"))
     reply.ticket = Instant(Duration(json["ticket"].get<Duration::rep>()));
   reply.passed = json.value("passed", false);
-  reply.seen_within = Duration(json.value("seen_within", Duration::rep{}));
-  if (json.contains("stopped_for")) {
-    reply.stopped_for = std::max(Duration(json["stopped_for"].get<Duration::rep>()), Duration());
-  }
+  const auto take_age = [&](const char* key, std::optional<Duration>& age) {
+    if (json.contains(key)) age = std::max(Duration(json[key].get<Duration::rep>()), Duration());
+  };
+  take_age("stopped_for", reply.stopped_for);
+  take_age("marked_for", reply.marked_for);
   return reply;
 }
 

@@ -80,9 +80,8 @@ struct Reply {
   /// From a host that is asked for an id, if a stop or fault stands, or a drain or undrain was
   /// made: that is at least so long ago.
   std::optional<Duration> stopped_for;
-  /// Of a write from MQTT, by a primary of 0.7.0: for how long its values must stay, so that slow
-  /// tasks see them.
-  Duration seen_within{};
+  /// From a primary that is asked for an id: the last stop of any kind is at least so long ago.
+  std::optional<Duration> marked_for;
 
   [[nodiscard]] bool done() const { return result == Result::done; }
 };

@@ -190,9 +190,10 @@ bool Search::invites_change(const Reply& to_question) const {
 }
 
 bool Search::looks_again(Place& place, const Reply& offer) {
-  const bool again = may_undo_later_stop(call_, offer, place.answered_at) &&
-                     !may_undo_later_stop(call_, offer, place.asked_at) &&
-                     ++second_looks_ <= kMostSecondLooks;
+  const bool again =
+      may_undo_later_stop(call_, offer, place.answered_at) &&
+      !may_undo_later_stop(call_, offer, place.asked_at) &&
+      ++second_looks_ <= (is_write(call_.verb) ? kMostComparisons : kMostSecondLooks);
   if (again) ask(place, place.answered_at);
   return again;
 }

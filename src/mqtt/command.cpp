@@ -31,8 +31,9 @@ struct Series {
     }
     return std::nullopt;
   }
+  /// That is neither a stop nor a start.
+  [[nodiscard]] bool is_release() const { return tag->momentary && !press(); }
   [[nodiscard]] bool is_stop(const std::string& value) const {
-    // The release of a button is no command.
     if (!tag->stop_value || (tag->momentary && value == kFalse)) return false;
     return (is_flag() ? (value == kTrue ? 1 : 0) : parse_number<double>(value)) == *tag->stop_value;
   }
@@ -101,12 +102,14 @@ Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> met
   // A press could go with a value that is left out, as when it loads a recipe's number.
   const bool may_press = std::ranges::all_of(
       all, [](const Series& each) { return each.is_flag() || each.values.size() == 1; });
-  Errand errand{.write = blank, .remainder = blank, .stops = true};
+  Errand errand{.write = blank, .remainder = blank, .stops_alone = blank, .stops = true};
   for (const Series& each : all) {
     each.add_to(errand.write, may_press);
     each.add_to(errand.remainder, false);
     errand.presses |= may_press && each.has_other_press();
-    errand.stops &= each.is_stop(each.press().value_or(each.values.back()));
+    const bool stops = each.is_stop(each.press().value_or(each.values.back()));
+    if (stops) each.add_to(errand.stops_alone, false);
+    errand.stops &= stops || each.is_release();
     if (each.values.size() > 1 && !each.is_flag()) errand.cut_short = each.tag;
   }
   return errand;
@@ -119,13 +122,16 @@ std::vector<Errand> errands_for(const stream::ExposedWrite& blank,
   std::vector<Errand> errands;
   for (const std::vector<Metric>& part : parts_of(metrics))
     errands.push_back(errand_for(blank, part));
-  const bool stops = std::ranges::all_of(errands, &Errand::stops);
+  const auto has_stop = [](const Errand& each) { return !each.stops_alone.assignments.empty(); };
+  const bool stops =
+      std::ranges::all_of(errands, &Errand::stops) && std::ranges::any_of(errands, has_stop);
   Errand& first = errands.front();
   for (Errand& each : errands) {
     each.stops = stops;
     each.follows = &each != &first;
     // A start must not be made without the stop that follows it.
     each.write.needs_no_standby = each.remainder.needs_no_standby = stops || each.follows;
+    each.stops_alone.needs_no_standby = true;
     for (const client::Assignment& value : each.write.assignments) {
       if (each.follows && !is_bool(value.value)) first.write.later_values.push_back(value);
     }

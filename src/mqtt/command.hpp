@@ -19,9 +19,11 @@ struct Errand {
   stream::ExposedWrite write;
   /// What is written if its presses are refused, since any of those values may stop something.
   stream::ExposedWrite remainder;
+  /// What is written if all else is dropped or overtaken: its stop values. It may have none.
+  stream::ExposedWrite stops_alone;
   /// It presses a button that stops nothing.
   bool presses = false;
-  /// Its whole command has only stop values.
+  /// Its whole command has stop values, and nothing else but releases of buttons.
   bool stops = false;
   /// It is not the first of its command.
   bool follows = false;

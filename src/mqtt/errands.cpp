@@ -7,31 +7,54 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "mqtt/election.hpp"
 #include "os/clock.hpp"
 #include "st/presses.hpp"
 #include "stream/background.hpp"
 
 namespace vplc::mqtt {
+namespace {
+
+/// For one controller. A stop is answered only once slow tasks have seen it, and the next must not
+/// wait for that.
+constexpr std::size_t kMostWorkers = 8;
+
+bool has_stop(const Errand& errand) {
+  return !errand.stops_alone.assignments.empty();
+}
+
+}  // namespace
 
 void Errands::add(std::vector<Errand> command, Instant taken_at) {
   const bool stops = command.front().stops;
   const std::scoped_lock lock(mutex_);
   if (is_closed_) throw InputError("this host is stopping");
-  std::erase_if(queues_, [](const auto& each) { return !each.second.is_served; });
+  std::erase_if(queues_, [](const auto& each) { return each.second.serving == 0; });
   if (values_waiting() >= (stops ? 2 : 1) * kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
   Queue& queue = queues_[command.front().write.controller];
+  std::erase_if(queue.workers, [](const std::future<void>& worker) {
+    return worker.wait_for(Duration()) == std::future_status::ready;
+  });
   try {
-    if (!queue.is_served) queue.worker = std::jthread([this, &queue] { work(queue); });
+    if (queue.serving == 0 || (stops && queue.serving < kMostWorkers)) {
+      queue.workers.reserve(queue.workers.size() + 1);
+      queue.workers.push_back(std::async(std::launch::async, [this, &queue] { work(queue); }));
+      ++queue.serving;
+    }
   } catch (const std::system_error& error) {
-    throw InputError(fmt::format("this host can start no thread for it: {}", error.what()));
+    if (queue.serving == 0)
+      throw InputError(fmt::format("this host can start no thread for it: {}", error.what()));
   }
-  queue.is_served = true;
-  for (auto each = queue.waiting.begin(); stops && each != queue.waiting.end(); ++each)
-    drop_presses(each->errand, "a stop came while its press was waiting");
-  for (Errand& errand : command) queue.waiting.push_back({std::move(errand), taken_at});
+  for (auto job = queue.jobs.begin(); stops && job != queue.jobs.end(); ++job) {
+    if (!job->is_begun) {
+      drop_presses(job->errand, "a stop came while its press was waiting");
+    } else if (job->errand.presses) {
+      job->press_by = Instant::min();
+    }
+  }
+  for (Errand& errand : command)
+    queue.jobs.push_back({std::move(errand), taken_at, stops ? kNever : taken_at + kMaxAge});
   changed_.notify_all();
 }
 
@@ -43,7 +66,8 @@ void Errands::drop_presses(Errand& errand, std::string cause) {
 std::size_t Errands::values_waiting() const {
   std::size_t values = 0;
   for (const auto& [controller, queue] : queues_) {
-    for (const Waiting& each : queue.waiting) values += each.errand.write.assignments.size();
+    for (const Job& job : queue.jobs)
+      values += job.is_begun ? 0 : job.errand.write.assignments.size();
   }
   return values;
 }
@@ -59,12 +83,15 @@ void Errands::cancel() {
   allowed_until_ = Instant::min();
   ++cancellations_;
   for (auto& [controller, queue] : queues_) {
-    for (const Waiting& each : std::exchange(queue.waiting, {}))
-      failures_.push_back({each.errand.write, "this host is no longer the edge node"});
+    std::erase_if(queue.jobs, [&](const Job& job) {
+      if (!job.is_begun)
+        failures_.push_back({job.errand.write, "this host is no longer the edge node"});
+      return !job.is_begun;
+    });
   }
   changed_.notify_all();
   changed_.wait(lock, [&] {
-    return std::ranges::none_of(queues_, [](const auto& each) { return each.second.is_served; });
+    return std::ranges::all_of(queues_, [](const auto& each) { return each.second.serving == 0; });
   });
 }
 
@@ -81,94 +108,133 @@ std::vector<Errands::Failure> Errands::take_failures() {
   return std::exchange(failures_, {});
 }
 
-/// Presses can take long, and what waits behind them may be a stop that must not grow too old.
-Instant Errands::begin_by(const Queue& queue) {
-  const auto presses = [](const Waiting& each) { return each.errand.presses; };
-  const Waiting& next = queue.waiting.front();
-  const bool holds_up = presses(next) && !std::ranges::all_of(queue.waiting, presses);
-  return next.taken_at + kMaxAge - (holds_up ? 3 * st::kLongestPress : Duration());
+void Errands::clear_way_for(Jobs::iterator stop, Queue& queue) {
+  for (auto job = queue.jobs.begin(); job != stop;) {
+    if (job->errand.stops) {
+      ++job;
+    } else if (job->is_begun) {
+      (job++)->begin_by = Instant::min();
+    } else {
+      failures_.push_back({job->errand.write, "a later stop could not wait for it"});
+      const stream::ExposedWrite& stops = job->errand.stops_alone;
+      *job = {{.write = stops, .stops_alone = stops, .stops = true}, job->taken_at, kNever};
+      job = has_stop(job->errand) ? std::next(job) : queue.jobs.erase(job);
+    }
+  }
+}
+
+Errands::Jobs::iterator Errands::next_job(Queue& queue, Instant& until) {
+  Jobs& jobs = queue.jobs;
+  const Instant now = os::now();
+  // One that is too old is only refused, which needs no lease.
+  const bool is_allowed = now <= allowed_until_;
+  if (!jobs.front().is_begun && (is_allowed || now > jobs.front().begin_by)) return jobs.begin();
+  const auto is_waiting_stop = [](const Job& job) { return job.errand.stops && !job.is_begun; };
+  const auto stop = std::ranges::find_if(jobs, is_waiting_stop);
+  if (stop == jobs.end() || !is_allowed) return jobs.end();
+  if (now < stop->taken_at + kLongestWaitOfStop) {
+    until = std::min(until, stop->taken_at + kLongestWaitOfStop);
+    return jobs.end();
+  }
+  clear_way_for(stop, queue);
+  return std::ranges::find_if(jobs, is_waiting_stop);
 }
 
 void Errands::work(Queue& queue) {
   stream::enter_background("mqtt-write");
   std::unique_lock lock(mutex_);
-  while (!queue.waiting.empty()) {
-    const Instant latest = begin_by(queue);
-    // One that is too old is only refused, which needs no lease.
-    if (os::now() > allowed_until_ && os::now() <= latest) {
-      changed_.wait(lock);
+  while (!queue.jobs.empty()) {
+    Instant until = os::now() + kMaxAge;
+    const auto job = next_job(queue, until);
+    if (job == queue.jobs.end()) {
+      changed_.wait_for(lock, until - os::now());
       continue;
     }
-    const Waiting next = std::move(queue.waiting.front());
-    queue.waiting.pop_front();
-    if (os::now() > latest) {
-      failures_.push_back({next.errand.write, "it has waited too long"});
-      go_on(queue, next.errand, Made::nothing);
-      continue;
+    // Presses can take long, and what waits behind them may be a stop that nobody has declared.
+    const auto presses = [](const Job& each) { return each.errand.presses; };
+    const bool holds_up = presses(*job) && !std::ranges::all_of(queue.jobs, presses);
+    Made made = Made::nothing;
+    if (os::now() + (holds_up ? 3 * st::kLongestPress : Duration()) > job->begin_by) {
+      failures_.push_back({job->errand.write, "it has waited too long"});
+    } else {
+      job->is_begun = true;
+      const Instant asked = std::max(job->taken_at, queue.stopped_at);
+      const std::uint64_t before = cancellations_;
+      lock.unlock();
+      made = perform(*job, asked, before);
+      lock.lock();
+      if (has_stop(job->errand)) queue.stopped_at = os::now();
     }
-    const std::uint64_t before = cancellations_;
-    lock.unlock();
-    const Made made = perform(next.errand, next.taken_at + kMaxAge, before);
-    lock.lock();
-    go_on(queue, next.errand, made);
+    go_on(queue, job, made);
+    queue.jobs.erase(job);
+    changed_.notify_all();
   }
-  queue.is_served = false;
+  --queue.serving;
   changed_.notify_all();
 }
 
 /// The first write decides. After one that was made, any other may be its stop, so each is tried.
-void Errands::go_on(Queue& queue, const Errand& last, Made made) {
-  const auto begins = [](const Waiting& each) { return !each.errand.follows; };
-  const auto end = std::ranges::find_if(queue.waiting, begins);
-  if (end == queue.waiting.begin()) return;
-  if (!last.follows && made == Made::nothing) {
-    queue.waiting.erase(queue.waiting.begin(), end);
+void Errands::go_on(Queue& queue, Jobs::iterator last, Made made) {
+  const auto begins = [](const Job& each) { return !each.errand.follows || each.errand.stops; };
+  const auto next = std::next(last);
+  const auto end = std::find_if(next, queue.jobs.end(), begins);
+  if (next == end || last->errand.stops) return;
+  if (begins(*last) && made == Made::nothing) {
+    queue.jobs.erase(next, end);
     return;
   }
-  if (!last.follows && made == Made::part) {
-    for (auto each = queue.waiting.begin(); each != end; ++each)
+  if (begins(*last) && made == Made::part) {
+    for (auto each = next; each != end; ++each)
       drop_presses(each->errand, "its command's first write was not confirmed");
   }
   // A command that has begun does not age, but its presses must not make a later one too old.
-  const auto held_up = std::ranges::find_if(
-      queue.waiting, [&](const Waiting& each) { return begins(each) && !each.errand.presses; });
-  Waiting& next = queue.waiting.front();
-  next.taken_at =
-      next.errand.presses && held_up != queue.waiting.end() ? held_up->taken_at : os::now();
+  const auto held_up = std::find_if(end, queue.jobs.end(), [&](const Job& each) {
+    return begins(each) && !each.errand.presses && !each.errand.stops;
+  });
+  next->begin_by =
+      next->errand.presses && held_up != queue.jobs.end() ? held_up->begin_by : os::now() + kMaxAge;
 }
 
-Errands::Made Errands::perform(const Errand& errand, Instant begin_by, std::uint64_t before) {
+Errands::Made Errands::perform(const Job& job, Instant asked, std::uint64_t before) {
   using enum client::Result;
-  const auto may_be_made = [](client::Result result) {
-    return result == done || result == unknown;
+  const Errand& errand = job.errand;
+  const auto make = [&](stream::ExposedWrite write, const auto& begin_by) {
+    write.asked = asked;
+    return attempt(write, begin_by, before);
   };
-  const client::Result result = make(errand.write, begin_by, before).result;
-  if (may_be_made(result)) return result == done ? Made::all : Made::part;
-  if (!errand.presses || (result != refused && result != bad_input)) return Made::nothing;
-  return may_be_made(make(errand.remainder, begin_by, before).result) ? Made::part : Made::nothing;
+  const auto may_be_made = [](const client::Reply& reply) {
+    return reply.result == done || reply.result == unknown;
+  };
+  const auto is_over = [&](const Instant& time) {
+    const std::scoped_lock lock(mutex_);
+    return time == Instant::min();
+  };
+  client::Reply reply = make(errand.write, [&] { return std::min(job.begin_by, job.press_by); });
+  if (may_be_made(reply)) return reply.done() ? Made::all : Made::part;
+  const bool is_refused =
+      reply.result == refused || reply.result == bad_input || is_over(job.press_by);
+  if (errand.presses && is_refused && !is_over(job.begin_by)) {
+    reply = make(errand.remainder, [&] { return job.begin_by; });
+    if (may_be_made(reply)) return Made::part;
+  }
+  if (errand.stops || !has_stop(errand) || (!reply.overtaken && !is_over(job.begin_by)))
+    return Made::nothing;
+  return may_be_made(make(errand.stops_alone, [] { return kNever; })) ? Made::part : Made::nothing;
 }
 
-client::Reply Errands::make(const stream::ExposedWrite& write, Instant begin_by,
-                            std::uint64_t before) {
+client::Reply Errands::attempt(const stream::ExposedWrite& write,
+                               const std::function<Instant()>& begin_by, std::uint64_t before) {
   const auto wanted = [&] {
     const std::scoped_lock lock(mutex_);
     return cancellations_ == before;
   };
   const auto lease = [&] {
     const std::scoped_lock lock(mutex_);
-    return cancellations_ == before ? std::min(allowed_until_, begin_by) : Instant::min();
+    return cancellations_ == before ? std::min(allowed_until_, begin_by()) : Instant::min();
   };
-  if (!write.pulse_ends.empty() && write.description.plant->level < Level::k0_8)
-    return make_and_end_pulses(write, lease);
-  return attempt(write, wanted, lease);
-}
-
-client::Reply Errands::attempt(const stream::ExposedWrite& write,
-                               const client::Caller::Wanted& wanted,
-                               const client::Caller::Lease& lease) {
   client::Reply reply;
   try {
-    reply = stream::write_exposed(write, wanted, lease);
+    reply = write_(write, wanted, lease);
   } catch (const std::exception& error) {
     reply = {.result = client::Result::refused, .message = error.what()};
   }
@@ -176,31 +242,6 @@ client::Reply Errands::attempt(const stream::ExposedWrite& write,
   const bool is_unknown = reply.result == client::Result::unknown;
   const std::scoped_lock lock(mutex_);
   failures_.push_back({write, (is_unknown ? "the outcome is unknown: " : "") + reply.message});
-  return reply;
-}
-
-/// A primary of 0.7.0 knows no presses, and leaves them on. To end them needs no lease, but is
-/// given up if this host has stood still for so long that another may have made later commands.
-client::Reply Errands::make_and_end_pulses(const stream::ExposedWrite& write,
-                                           const client::Caller::Lease& lease) {
-  Instant awake_until = os::now() + Election::kSilence;
-  const auto while_awake = [&] {
-    if (os::now() <= awake_until) awake_until = os::now() + Election::kSilence;
-    return awake_until;
-  };
-  const auto wanted = [&] { return os::now() <= while_awake(); };
-  client::Reply reply = attempt(write, wanted, lease);
-  if (!reply.done() && reply.result != client::Result::unknown) return reply;
-  while_awake();
-  std::this_thread::sleep_for(reply.seen_within);
-  stream::ExposedWrite ends = write;
-  ends.assignments = std::exchange(ends.pulse_ends, {});
-  ends.later_values.clear();
-  ends.needs_no_standby = true;
-  const auto still_awake = [&] { return std::max(while_awake(), lease()); };
-  std::this_thread::sleep_for(attempt(
-                                  ends, [] { return true; }, still_awake)
-                                  .seen_within);
   return reply;
 }
 

@@ -1,11 +1,15 @@
-// The writes that commands ask for. Each may take seconds, so every controller that has some has a
-// thread. Its commands are made in order, and one that is slow or lost holds up no other.
+// The writes that commands ask for. Each may take seconds, so every controller that has some has
+// threads of its own, and one that is slow or lost holds up no other.
+//
+// A controller's commands are made one at a time, in order. A stop keeps its place for a moment.
+// Then it is sent beside the write that is under way, and what still waits ahead of it is dropped,
+// since any of that could undo it.
 #pragma once
 
 #include <condition_variable>
-#include <deque>
+#include <future>
+#include <list>
 #include <map>
-#include <thread>
 
 #include "mqtt/command.hpp"
 
@@ -16,14 +20,19 @@ class Errands {
  public:
   /// Values. A command that finds fewer waiting is taken whole. Stops have as much room again.
   static constexpr std::size_t kMaxWaiting = 1000;
-  /// A command that could not be begun by then is no longer what its sender wants.
+  /// A command that could not be begun by then is no longer what its sender wants, unless it stops.
   static constexpr Duration kMaxAge = std::chrono::seconds(10);
+  /// For the commands ahead of it.
+  static constexpr Duration kLongestWaitOfStop = std::chrono::milliseconds(250);
 
   struct Failure {
     stream::ExposedWrite write;
     std::string cause;
   };
+  using Write = std::function<client::Reply(
+      const stream::ExposedWrite&, const client::Caller::Wanted&, const client::Caller::Lease&)>;
 
+  explicit Errands(Write write = stream::write_exposed) : write_(std::move(write)) {}
   ~Errands() { cancel(); }
 
   /// A stop takes the place of the presses that wait. Throws InputError if there is no room for it.
@@ -38,33 +47,45 @@ class Errands {
   std::vector<Failure> take_failures();
 
  private:
-  struct Waiting {
+  struct Job {
     Errand errand;
     Instant taken_at;
+    /// No attempt at it is begun after this time.
+    Instant begin_by;
+    bool is_begun = false;
+    /// The same for its presses alone.
+    Instant press_by = kNever;
   };
+  using Jobs = std::list<Job>;
   struct Queue {
-    std::deque<Waiting> waiting;
-    bool is_served = false;
-    std::jthread worker;
+    /// Each stays until it is over.
+    Jobs jobs;
+    /// When the last write with a stop value ended. What follows it was meant to.
+    Instant stopped_at = Instant::min();
+    /// How many of the `workers` have not ended.
+    std::size_t serving = 0;
+    std::vector<std::future<void>> workers;
   };
 
   /// How much of an errand has been written. An unknown outcome counts as a part.
   enum class Made : std::uint8_t { nothing, part, all };
 
   void work(Queue& queue);
+  /// The job to begin or to refuse now, or else the end, and then `until` is when to look again.
+  Jobs::iterator next_job(Queue& queue, Instant& until);
+  /// Leaves only stops ahead of that one, besides the write that is under way.
+  void clear_way_for(Jobs::iterator stop, Queue& queue);
   /// Settles what becomes of the rest of the command that `last` belongs to.
-  void go_on(Queue& queue, const Errand& last, Made made);
+  void go_on(Queue& queue, Jobs::iterator last, Made made);
   void drop_presses(Errand& errand, std::string cause);
-  static Instant begin_by(const Queue& queue);
   /// `before` is the count of cancellations when its turn came. Call these without the lock.
-  Made perform(const Errand& errand, Instant begin_by, std::uint64_t before);
-  client::Reply make(const stream::ExposedWrite& write, Instant begin_by, std::uint64_t before);
-  client::Reply attempt(const stream::ExposedWrite& write, const client::Caller::Wanted& wanted,
-                        const client::Caller::Lease& lease);
-  client::Reply make_and_end_pulses(const stream::ExposedWrite& write,
-                                    const client::Caller::Lease& lease);
+  Made perform(const Job& job, Instant asked, std::uint64_t before);
+  /// `begin_by` is called with the lock.
+  client::Reply attempt(const stream::ExposedWrite& write, const std::function<Instant()>& begin_by,
+                        std::uint64_t before);
   [[nodiscard]] std::size_t values_waiting() const;
 
+  const Write write_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Instant allowed_until_ = Instant::min();

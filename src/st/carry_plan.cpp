@@ -216,6 +216,17 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
   for (const Twin& twin : refreshed_) refresh_member(twin, new_image);
 }
 
+std::optional<std::uint32_t> CarryPlan::follow_bit(std::uint32_t bit) const {
+  std::optional<std::uint32_t> found;
+  for (const Step& step : steps_) {
+    if (step.conversion || (step.mask & bit_mask(bit % 8)) == 0) continue;
+    for_each_element(step.repeats, step.from, step.to, [&](Region from, Region to) {
+      if (bit / 8 - from.offset < from.size) found = bit + 8 * to.offset - 8 * from.offset;
+    });
+  }
+  return found;
+}
+
 Bytes CarryPlan::bits_set(std::size_t image_bytes) const {
   Bytes bits(image_bytes);
   for (const Step& step : steps_) {

@@ -85,6 +85,8 @@ class CarryPlan {
 
   /// `new_image` holds initial values. Allocates only to add to `losses`, which may be null.
   void apply(ByteView old_image, ByteSpan new_image, std::vector<std::string>* losses) const;
+  /// The bit of a new image that `apply` copies that bit of an old one to. Never allocates.
+  [[nodiscard]] std::optional<std::uint32_t> follow_bit(std::uint32_t bit) const;
   /// For each byte of a new image of that size, the bits that `apply` may set.
   [[nodiscard]] Bytes bits_set(std::size_t image_bytes) const;
   /// The parts of an old image that `apply` reads, in order and apart from each other.

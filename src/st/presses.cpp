@@ -5,6 +5,7 @@
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "st/button_readers.hpp"
 #include "st/links.hpp"
 #include "st/types/type.hpp"
 
@@ -29,31 +30,35 @@ bool is_within(Region region, std::uint32_t offset) {
   return offset - region.offset < region.size;
 }
 
+[[noreturn]] void refuse_as_sent() {
+  throw InputError(
+      "only the program sees a press, and this goes to an output or a link. Press another BOOL, "
+      "and have the program copy that");
+}
+
 }  // namespace
 
 Button button_for(const Program& program, const Tag& tag) {
   if (!tag.type->is(Kind::boolean))
     throw InputError("only a BOOL can be pressed, and this is " + tag.type_name);
+  if (is_within(program.outputs(), at_address(tag).region.offset)) refuse_as_sent();
   const Tag place = before_scan(tag);
-  const Button button{.bit = 8 * place.region.offset + place.bit.value_or(0)};
+  return {.bit = 8 * place.region.offset + place.bit.value_or(0)};
+}
+
+void require_unlinked(const Program& program, Button button) {
   const auto is_sent = [&](const Outlet& outlet) {
     return is_within(outlet.end.region, button.offset()) && (outlet.end.mask & button.mask()) != 0;
   };
-  if (is_within(program.outputs(), at_address(tag).region.offset) ||
-      (program.links() != nullptr && std::ranges::any_of(program.links()->outlets, is_sent))) {
-    throw InputError(
-        "only the program sees a press, and this goes to an output or a link. Press another BOOL, "
-        "and have the program copy that");
-  }
-  return button;
+  if (program.links() != nullptr && std::ranges::any_of(program.links()->outlets, is_sent))
+    refuse_as_sent();
 }
 
-std::int64_t scans_to_see(const Program& program, const Tag& tag, std::int64_t limit) {
-  std::int64_t longest = 1;
-  for (const std::int64_t scans : program.slow_tasks_of(tag)) {
-    if (scans <= limit) longest = std::max(longest, scans);
-  }
-  return longest;
+Presses::Presses(std::span<const Button> buttons, std::uint16_t scans, ByteView image)
+    : hold_(scans), count_(scan_count_in(image)) {
+  std::ranges::copy(buttons, buttons_.begin());
+  // One more, so that `any_in` still holds after a rest of one scan.
+  if (std::ranges::none_of(buttons, &Button::is_live)) age_ = ++hold_;
 }
 
 Presses::Presses(ByteView image) {
@@ -72,31 +77,6 @@ void Presses::put(ByteSpan image) const {
   std::memcpy(&image[kPlaces[2].offset], &buttons_[1], kPlaces[2].size);
 }
 
-bool Presses::add(std::span<const Button> buttons, std::uint16_t scans, bool is_halted) {
-  const bool stops = std::ranges::all_of(buttons, [](Button each) { return each.stops != 0; });
-  // All buttons share one length, which would stretch the shorter of two writes' presses.
-  if (hold_ != 0 && !stops) return false;
-  Presses next;
-  std::size_t count = 0;
-  for (const Button old : buttons_) {
-    const bool is_live = is_held() && old.is_live();
-    const bool is_again =
-        std::ranges::any_of(buttons, [&](Button each) { return each.bit == old.bit; });
-    // A stop is seen by itself. Only one that the program has yet to see can stand for the next.
-    if (is_again && !is_live && !is_halted) return false;
-    if (is_live && !is_again && old.stops != 0) next.buttons_[count++] = old;
-  }
-  if (count + buttons.size() > kMost) return false;
-  next.hold_ = std::max(count != 0 ? hold_ : std::uint16_t{}, scans);
-  std::ranges::copy(buttons, next.buttons_.begin() + count);
-  *this = next;
-  return true;
-}
-
-bool Presses::has(Button button) const {
-  return std::ranges::any_of(buttons_, [&](Button each) { return each.bit == button.bit; });
-}
-
 std::vector<Button> Presses::shown() const {
   std::vector<Button> all;
   if (age_ != 0 && age_ <= hold_)
@@ -104,32 +84,55 @@ std::vector<Button> Presses::shown() const {
   return all;
 }
 
-void Presses::begin_scan(ByteSpan image, bool counts_scans) {
-  if (counts_scans && age_ != 0 && count_ != scan_count_in(image)) *this = {};
+void Presses::begin_scan(ByteSpan image) {
   for (std::size_t at = 0; at < kMost && is_held(); ++at) {
     Button& button = buttons_[at];
     if (button.offset() >= image.size()) button = {};
-    if (!button.is_live()) continue;
+    if (!button.is_live() || button.elsewhere != 0) continue;
     before_[at] = button.momentary == 0 && is_set(image, button);
     set(image, button, button.value != 0);
   }
 }
 
-void Presses::end_scan(ByteSpan image, std::uint8_t* marks) {
+void Presses::end_scan(ByteSpan image, std::uint8_t* marks, std::span<const Twin> twins,
+                       const ButtonReaders& readers) {
+  const auto mark = [&](std::uint32_t offset) {
+    if (marks != nullptr) marks[offset / kLineBytes] = 1;
+  };
   for (std::size_t at = 0; at < kMost && is_held(); ++at) {
     Button& button = buttons_[at];
-    if (!button.is_live()) continue;
+    if (!button.is_live() || button.elsewhere != 0) continue;
     if (is_set(image, button) == (button.value != 0)) {
       set(image, button, before_[at]);
     } else {
       button.ended = 1;
     }
-    if (marks != nullptr) marks[button.offset() / kLineBytes] = 1;
+    mark(button.offset());
+    // The scan's last statements have copied the press to the members that are wired to it.
+    for (const Twin& twin : twins) {
+      if (!twin.both_ways || !is_within({twin.address, twin.member.size}, button.offset()))
+        continue;
+      refresh_member(twin, image);
+      mark(twin.member.offset + button.offset() - twin.address);
+    }
+  }
+  count_scan(image, readers);
+  put(image);
+  mark(0);
+}
+
+void Presses::count_scan(ByteView image, const ButtonReaders& readers) {
+  const auto waits = [&](Button button) {
+    return button.is_live() && readers.is_any_late(button.bit, 1, hold_, image);
+  };
+  const bool ends_rest = age_ + 1 == 2 * hold_;
+  if ((age_ + 1 == hold_ || ends_rest) && hold_ != INT16_MAX &&
+      std::ranges::any_of(buttons_, waits)) {
+    ++hold_;
+    if (ends_rest) ++age_;
   }
   count_ = scan_count_in(image);
   if (++age_ >= 2 * hold_) *this = {};
-  put(image);
-  if (marks != nullptr) marks[0] = 1;
 }
 
 void Presses::interrupt() {
@@ -137,16 +140,6 @@ void Presses::interrupt() {
     if (button.bit != 0 && (button.stops == 0 || !is_held())) button.ended = 1;
   }
   if (std::ranges::none_of(buttons_, &Button::is_live)) age_ = std::max(age_, hold_);
-}
-
-void Presses::leave_rest_in(ByteSpan image) const {
-  if (hold_ == 0) return;
-  Presses rest;
-  // With no button to go by it cannot be prolonged, so it covers a wait for a run and then the run.
-  const bool is_doubled = buttons_.front().bit == 0;
-  rest.hold_ = rest.age_ = is_doubled ? hold_ : std::min<std::uint16_t>(2 * hold_, INT16_MAX);
-  rest.count_ = scan_count_in(image);
-  rest.put(image);
 }
 
 bool interrupt_presses(ByteSpan image) {

@@ -3,11 +3,13 @@
 #include <xxhash.h>
 
 #include "base/error.hpp"
+#include "st/button_readers.hpp"
 #include "st/calendar.hpp"
 #include "st/carry_plan.hpp"
 #include "st/declarations.hpp"
 #include "st/emit/task_inputs.hpp"
 #include "st/emit/task_tables.hpp"
+#include "st/emit/task_views.hpp"
 #include "st/front/folders.hpp"
 #include "st/given_values.hpp"
 #include "st/image/layout.hpp"
@@ -83,6 +85,7 @@ class CompiledProgram final : public Program {
       twins_.push_back({member.region, located.region.offset, located.bit, !located.writable, false,
                         member.bit});
     }
+    list_button_readers(translation.emitted.views, options);
     const std::string text = code_.machine_code().id + layout.identifying + aliases;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
@@ -93,24 +96,26 @@ class CompiledProgram final : public Program {
     if (!Presses::any_in(all)) [[likely]]
       return fault_of(code_.scan(image, time.count(), marks));
     Presses presses(all);
-    presses.begin_scan(all, has_slow_tasks());
+    presses.begin_scan(all);
     const Fault fault = fault_of(code_.scan(image, time.count(), marks));
-    presses.prolong_if(
-        [&](Button button, std::uint32_t held) { return is_unseen(button, held, all); });
-    presses.end_scan(all, marks_writes_ ? marks : nullptr);
+    presses.end_scan(all, marks_writes_ ? marks : nullptr, twins_, button_readers_);
     return fault;
   }
 
   [[nodiscard]] ByteView initial_image() const override { return image_; }
   [[nodiscard]] Region inputs() const override { return plan_.inputs; }
   [[nodiscard]] Region outputs() const override { return plan_.outputs; }
-  [[nodiscard]] bool has_slow_tasks() const override { return module_->counts_scans; }
+  [[nodiscard]] bool has_slow_tasks() const override {
+    return module_->counts_scans ||
+           (origin_.options.dialect.rules >= Level::k0_9 && !slow_tasks_.empty());
+  }
   [[nodiscard]] std::vector<std::int64_t> slow_tasks_of(const Tag& tag) const override {
     const std::uint64_t first = 8ULL * tag.region.offset + tag.bit.value_or(0);
     const std::uint64_t end = first + (tag.bit ? 1 : 8ULL * tag.region.size);
     std::vector<std::int64_t> intervals;
     for (const SlowTask& task : slow_tasks_) {
-      if (task.scans > 1 && may_use(task, first, end)) intervals.push_back(task.scans);
+      if (task.scans > 1 && !task.has_event && may_use(task, first, end))
+        intervals.push_back(task.scans);
     }
     return intervals;
   }
@@ -170,6 +175,7 @@ class CompiledProgram final : public Program {
   [[nodiscard]] const Module& module() const { return *module_; }
   [[nodiscard]] const ImagePlan& plan() const { return plan_; }
   [[nodiscard]] const TagIndex& index() const { return tags_; }
+  [[nodiscard]] const ButtonReaders& button_readers() const { return button_readers_; }
   [[nodiscard]] const auto& task_records() const { return task_records_; }
   [[nodiscard]] std::span<const SlicedTask> sliced_tasks() const { return sliced_tasks_; }
   [[nodiscard]] std::span<const EventTask> event_tasks() const { return event_tasks_; }
@@ -206,22 +212,27 @@ class CompiledProgram final : public Program {
   }
 
  private:
-  /// Whether a task that may use it has had no whole run in the last `held` scans, as far as its
-  /// record shows.
-  [[nodiscard]] bool is_unseen(Button button, std::uint32_t held, ByteView image) const {
-    for (const auto& [task, offset] : task_records_) {
-      const TaskRecord run = record_at(image, offset);
-      const std::uint64_t last = run.slices_of_last_run;
-      const std::uint64_t since_last_began = run.slices != 0
-                                                 ? run.slices + std::max(last, task->every)
-                                             : run.is_owed != 0 ? last + task->every
-                                                                : last;
-      if (task->every > held || since_last_began <= held) continue;
-      for (const SlowTask& program : slow_tasks_) {
-        if (program.long_task == task && may_use(program, button.bit, button.bit + 1)) return true;
+  void list_button_readers(Region views, const CompileOptions& options) {
+    button_readers_ = ButtonReaders(views);
+    for (const SlowTask& task : slow_tasks_) {
+      if (task.scans > 1 && task.scans > kLongestPress / options.period) continue;
+      const std::uint32_t view = view_of(task.long_task, *module_, options);
+      std::vector<ButtonReaders::Bits> bits(task.ranges.begin(), task.ranges.end());
+      // With no view of its own, this would stretch every press for the quick tasks too.
+      if (task.uses_pointers && view != 0) bits.emplace_back(0, 8ULL * image_.size());
+      // A press is made at the address of a wired member.
+      for (const Twin& twin : twins_) {
+        if (!twin.both_ways || !may_use(task, 8ULL * twin.member.offset, 8ULL * twin.member.end()))
+          continue;
+        const std::uint64_t first = 8ULL * twin.address + twin.bit.value_or(0);
+        bits.emplace_back(first, first + (twin.bit ? 1 : 8ULL * twin.member.size));
       }
+      std::optional<std::uint32_t> record;
+      for (const auto& [long_task, offset] : task_records_) {
+        if (long_task == task.long_task) record = offset;
+      }
+      button_readers_.add({static_cast<std::uint32_t>(task.scans), view, record, std::move(bits)});
     }
-    return false;
   }
 
   void join_twins(ByteSpan image) const {
@@ -287,6 +298,7 @@ class CompiledProgram final : public Program {
   std::vector<SlicedTask> sliced_tasks_;
   std::vector<EventTask> event_tasks_;
   decltype(EmittedProgram::task_records) task_records_;
+  ButtonReaders button_readers_;
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> places_;
   std::map<std::uint32_t, std::string> causes_;
@@ -374,6 +386,12 @@ std::span<const SlicedTask> sliced_tasks_of(const Program& program) {
 std::span<const EventTask> event_tasks_of(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr ? compiled->event_tasks() : std::span<const EventTask>();
+}
+
+const ButtonReaders& button_readers_of(const Program& program) {
+  static const ButtonReaders kNone;
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->button_readers() : kNone;
 }
 
 std::optional<std::uint32_t> late_mark_of(const Program& program) {

@@ -152,7 +152,7 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
   }
   if (student) {
     diagnostics.attempt(
-        [&] { result.plan = plan_with_task_inputs(*result.module, options.input_events); });
+        [&] { result.plan = plan_with_task_inputs(*result.module, options, diagnostics); });
     diagnostics.throw_if_any();
     user = {};
     student(
@@ -160,7 +160,7 @@ std::optional<Translation> translate_with(std::vector<Source>& sources, Diagnost
     return Translation{};
   }
   diagnostics.attempt([&] {
-    result.plan = plan_with_task_inputs(*result.module, options.input_events);
+    result.plan = plan_with_task_inputs(*result.module, options, diagnostics);
     result.emitted = Emitter(*result.module, result.plan, options).emit();
     const StackFrames& frames = result.emitted.stack_frames;
     if (deepest_stack(*result.module, frames) > kMaxStackBytes) {

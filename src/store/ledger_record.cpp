@@ -8,6 +8,8 @@ namespace {
 using replica::Ledger;
 
 constexpr std::uint8_t kWritesTag = 1;
+constexpr std::uint8_t kPressesTag = 40;
+static_assert(sizeof(replica::PressList) == 320);
 
 /// Lists the other stored fields with their tags. Once it is released, a tag keeps its meaning and
 /// its width for good, which is why each width is spelt out.
@@ -104,6 +106,9 @@ void encode_ledger(const Ledger& ledger, Bytes& record) {
   };
   for_each_number(ledger, append);
   append(kWritesTag, ledger.writes);
+  const bool has_presses =
+      ledger.presses.count != 0 && ledger.presses.is_kept_up_at(ledger.clock());
+  append(kPressesTag, has_presses ? ledger.presses : replica::PressList());
 }
 
 std::optional<Ledger> decode_ledger(ByteView record) {
@@ -119,6 +124,7 @@ std::optional<Ledger> decode_ledger(ByteView record) {
       if (tag == found) reader.require(read_raw(bytes, value));
     };
     if (found == kWritesTag) ring = bytes;
+    take(kPressesTag, ledger.presses);
     for_each_number(ledger, take);
   }
   if (!reader.ok()) return std::nullopt;

@@ -195,6 +195,7 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
                     .panel = write.panel};
   if (call.panel) call.panel->map = map_of(write.assignments, write.controller, plant);
   call.needs_no_standby = write.needs_no_standby;
+  call.asked = write.asked;
   std::vector<client::Assignment> all = write.assignments;
   for (const auto& [tag, value] : write.pulse_ends) all.push_back({kLater + tag, value});
   for (const auto& [tag, value] : write.later_values) all.push_back({kLater + tag, value});

@@ -32,6 +32,8 @@ struct ExposedWrite {
   std::vector<client::Assignment> later_values;
   /// See replica::Request::needs_no_standby.
   bool needs_no_standby = false;
+  /// If it has waited in a queue: a start is refused if any stop has been made since this time.
+  std::optional<Instant> asked;
 };
 
 /// Takes ExposedWrite::pulse_ends out of the value of a call that has come from a host.

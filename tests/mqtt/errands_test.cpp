@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <set>
+
 #include "eventually.hpp"
 
 namespace vplc::mqtt {
@@ -94,6 +97,7 @@ TEST(Errand, IsAStopOnlyWithNothingButStopValues) {
   EXPECT_TRUE(errand({{&kHalt, "TRUE"}, {&kHalt, "FALSE"}}).stops);
   EXPECT_FALSE(errand({{&kSpeed, "1"}, {&kRun, "FALSE"}}).stops);
   EXPECT_FALSE(errand({{&kJog, "FALSE"}}).stops);
+  EXPECT_TRUE(errand({{&kHalt, "TRUE"}, {&kJog, "FALSE"}}).stops) << "a release counts for nothing";
 }
 
 TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
@@ -112,6 +116,54 @@ TEST(Errands, AStopTakesThePlaceOfThePressesThatWait) {
   EXPECT_THAT(errands.take_failures(), testing::IsEmpty());
   errands.add(command({{&kRun, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
   EXPECT_THAT(causes_of(errands, 1), ElementsAre("a stop came while its press was waiting"));
+}
+
+/// A controller that takes only stops. Any other write waits until its lease ends.
+class WithNoStandby : public testing::Test {
+ protected:
+  client::Reply write(const stream::ExposedWrite& write, const client::Caller::Lease& lease) {
+    ++begun_;
+    if (!write.needs_no_standby) {
+      EXPECT_TRUE(eventually([&] { return lease() < Instant::clock::now(); }));
+      return {.message = "no standby"};
+    }
+    const std::scoped_lock lock(mutex_);
+    made_.insert(text_of(write));
+    return {.result = client::Result::done};
+  }
+  bool comes_to(const std::set<std::string>& wanted) {
+    return eventually([&] {
+      const std::scoped_lock lock(mutex_);
+      return made_ == wanted;
+    });
+  }
+
+  std::atomic<int> begun_ = 0;
+  std::mutex mutex_;
+  std::set<std::string> made_;
+  Errands errands_{[this](const auto& each, const auto& /*wanted*/, const auto& lease) {
+    return write(each, lease);
+  }};
+};
+
+TEST_F(WithNoStandby, AStopPassesAllThatIsAheadOfItAndOnlyTheStopsOfThatAreMade) {
+  const Instant far = kNever - 2 * Errands::kMaxAge;
+  errands_.allow_until(kNever);
+  errands_.add(command({{&kSpeed, "1"}}), far);
+  ASSERT_TRUE(eventually([&] { return begun_ == 1; }));
+  errands_.add(command({{&kLoad, "TRUE"}}), far);
+  errands_.add(command({{&kLoad, "TRUE"}, {&kRun, "FALSE"}}), far);
+  errands_.add(command({{&kHalt, "TRUE"}}), Instant::clock::now());
+  EXPECT_TRUE(comes_to({"Halt=TRUE ", "Run=FALSE "}));
+  EXPECT_THAT(causes_of(errands_, 3),
+              testing::Contains("a later stop could not wait for it").Times(2));
+  EXPECT_EQ(begun_, 3);
+}
+
+TEST_F(WithNoStandby, AStopIsNeverTooOld) {
+  errands_.add(command({{&kHalt, "TRUE"}}), Instant::clock::now() - 2 * Errands::kMaxAge);
+  errands_.allow_until(kNever);
+  EXPECT_TRUE(comes_to({"Halt=TRUE "}));
 }
 
 TEST(Errands, OneThatIsTooOldIsRefusedThoughNoLeaseComes) {

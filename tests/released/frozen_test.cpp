@@ -46,7 +46,7 @@ TEST(Frozen, TheLedgerIsLaidOutAsInTheRelease) {
   EXPECT_AT(revision, 7640, 4);
   EXPECT_AT(stop_mark, 7644, 4);
   EXPECT_AT(panel_stops, 7648, 320);
-  EXPECT_AT(panel_writes, 7968, 320);
+  EXPECT_AT(presses, 7968, 320);
   EXPECT_AT(pedigree, 8288, 40);
   EXPECT_AT(devices, 8328, 5120);
   EXPECT_AT(device_permit, 13448, 8);

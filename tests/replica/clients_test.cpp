@@ -65,22 +65,36 @@ TEST_F(WaitingWrites, AStopGoesFirstAndThrowsOutOnlyWhatCouldUndoIt) {
   EXPECT_FALSE(between.outcome);
 }
 
-TEST_F(WaitingWrites, AStopPressRefusesTheStartsThatWaitedAheadOfItAndNoLaterOne) {
-  const auto press = [&](std::uint32_t offset, bool stops) -> Write& {
-    Write& request = write({offset}, 0);
-    request.presses = {{.bit = 8 * offset, .value = 1, .stops = stops ? 1U : 0U}};
-    request.press_scans = 5;
+TEST_F(WaitingWrites, AStopRefusesTheStartsThatWereSentBeforeItAndNoLaterOne) {
+  const auto start = [&]() -> Write& {
+    Write& request = write({4}, 1);
+    request.intent.starts = true;
+    request.stop_mark = image_.ledger().stop_mark;
     return request;
   };
-  press(20, false);
+  write({8}, 0).intent.stops = true;
+  const Write& earlier = start();
   scan();
-  const Write& earlier = press(20, false);
-  press(24, true);
-  const Write& later = press(28, false);
+  EXPECT_EQ(image_.program()[4], 0);
+  const Write& later = start();
   scan();
   clients_.secured(image_, {}, 2);
   EXPECT_EQ(earlier.outcome, Outcome::overtaken);
   EXPECT_FALSE(later.outcome);
+  EXPECT_EQ(image_.program()[4], 1);
+}
+
+TEST_F(WaitingWrites, AStopThatIsWrittenInACycleRefusesNoStartFromItsThirdTimeOn) {
+  const auto watched = std::make_shared<WatchedValues>(1, WatchedValue{{8, 1}});
+  const auto marks = [&] {
+    const std::uint32_t before = image_.ledger().stop_mark;
+    write({8}, 0).intent = {.stops = true, .watched = watched, .stop_values = {0}};
+    scan();
+    return image_.ledger().stop_mark != before;
+  };
+  for (const bool is_news : {true, true, false, false}) EXPECT_EQ(marks(), is_news);
+  image_.program()[8] = 1;
+  EXPECT_TRUE(marks()) << "it has found the machine running";
 }
 
 TEST_F(WaitingWrites, APanelsStopNeedsNoStandby) {

@@ -14,7 +14,7 @@ using replica::Request;
 
 /// Between them, the two long tasks are nearly always in a run.
 constexpr std::string_view kSource = R"(
-VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; Go : BOOL; END_VAR
+VAR_GLOBAL {} Divisor : DINT := 1; Begun, Ended, Wrong : DINT; END_VAR
 PROGRAM Quick VAR Scans AT %QW2 : UINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
 VAR InRun : BOOL; Runs : DINT; END_VAR
@@ -202,61 +202,6 @@ TEST(TaskSlices, AChangeWaitsForTheEndOfEveryRun) {
     plant.run_periods(100);
     expect_only_whole_runs(plant, editions()[1]);
   }
-}
-
-TEST(TaskSlices, TheRestBetweenTwoPressesOutlastsAChangeEvenInAStop) {
-  constexpr std::uint16_t kScans = 200;
-  for (const bool stops : {false, true}) {
-    Scenario plant(kShape, sliced_plant(1));
-    if (stops) plant.world.excuse_deadlines();
-    offer_the_change(plant);
-    const auto give = [&](const Edition& edition, replica::RunCommand command) {
-      const auto prepare = [&](Request& request) {
-        request.kind = Request::Kind::write;
-        request.id = plant.world.random().next() | 1;
-        request.edition = edition.id;
-        request.command = command;
-        if (command != replica::RunCommand::none) return;
-        request.presses = {{.bit = 8 * edition.program->find_tag("Go").region.offset, .value = 1}};
-        request.press_scans = kScans;
-      };
-      ASSERT_EQ(plant.world.call(0, {0, prepare, 3s}), Outcome::done);
-    };
-    give(editions()[0], replica::RunCommand::none);
-    const Duration released = plant.world.now();
-    if (stops) give(editions()[0], replica::RunCommand::stop);
-    ASSERT_EQ(make_the_change(plant, 3s), Outcome::done);
-    if (stops) {
-      give(editions()[1], replica::RunCommand::start);
-    } else {
-      EXPECT_GE(plant.world.now() - released, (kScans - 10) * plant.shape.period);
-    }
-    give(editions()[1], replica::RunCommand::none);
-    EXPECT_GE(plant.world.now() - released, (2 * kScans - 20) * plant.shape.period) << stops;
-  }
-}
-
-TEST(TaskSlices, AChangeThatWaitsForAPressHoldsUpNoRunMeanwhile) {
-  Scenario plant(kShape, sliced_plant(1));
-  offer_the_change(plant);
-  const auto press = [](Request& request) {
-    request.kind = Request::Kind::write;
-    request.id = 1;
-    request.presses = {
-        {.bit = 8 * editions()[0].program->find_tag("Go").region.offset, .value = 1}};
-    request.press_scans = 1000;
-  };
-  ASSERT_EQ(plant.world.call(0, {0, press, 5s}), Outcome::done);
-  const auto runs_during = [&](const auto& wait) {
-    const std::int32_t before = runs_of(plant, editions()[0], "D");
-    wait();
-    return runs_of(plant, editions()[0], "D") - before;
-  };
-  const std::int32_t usual = runs_during([&] { plant.run_periods(400); });
-  const auto change = [&] {
-    EXPECT_NE(make_the_change(plant, 400 * plant.shape.period), Outcome::done);
-  };
-  EXPECT_GE(runs_during(change), usual - 1);
 }
 
 TEST(TaskSlices, ARunGoesOnAfterAStopAndBeginsAnewAfterAFault) {

@@ -1,6 +1,6 @@
-#include <random>
-
+// What the program does with the presses in its first line. tests/sim has how a primary fills that.
 #include "base/error.hpp"
+#include "st/button_readers.hpp"
 #include "st/machine.hpp"
 #include "st/presses.hpp"
 
@@ -9,7 +9,7 @@ namespace {
 
 /// Three tasks count the edges of two buttons. `Taken` is reset by the quickest.
 constexpr std::string_view kSource = R"(
-VAR_GLOBAL Jog, Halt, Taken, Nudge : BOOL; Lamp AT %QX0.0 : BOOL; Takes, Nudges : INT; END_VAR
+VAR_GLOBAL Jog, Halt, Taken : BOOL; Lamp AT %QX0.0 : BOOL; Takes : INT; END_VAR
 PROGRAM Counter
 VAR Jogs, Halts : INT; Up, Down : R_TRIG; END_VAR
 Up(CLK := Jog); Down(CLK := Halt);
@@ -17,7 +17,6 @@ Jogs := Jogs + BOOL_TO_INT(Up.Q); Halts := Halts + BOOL_TO_INT(Down.Q);
 END_PROGRAM
 PROGRAM Taker
 IF Taken THEN Takes := Takes + 1; Taken := FALSE; END_IF;
-IF Nudge THEN Nudges := Nudges + 1; END_IF;
 END_PROGRAM
 CONFIGURATION C RESOURCE R ON PLC
 TASK Middle(INTERVAL := T#30ms); TASK Slow(INTERVAL := T#70ms);
@@ -27,14 +26,12 @@ END_RESOURCE END_CONFIGURATION)";
 
 class Press : public testing::Test {
  protected:
-  bool press(std::string_view name, bool is_halted = false) {
+  /// As a primary of 0.8.0 does, which leaves the rest to the timer.
+  void press(std::string_view name) {
     Button button = button_for(*program_, program_->find_tag(name));
     button.value = 1;
     button.stops = name == "Halt" ? 1 : 0;
-    Presses presses(image_);
-    const bool is_taken = presses.add({&button, 1}, name == "Nudge" ? 1 : 7, is_halted);
-    presses.put(image_);
-    return is_taken;
+    Presses({&button, 1}, 7, image_).put(image_);
   }
 
   void scan(int count = 1) {
@@ -57,81 +54,45 @@ class Press : public testing::Test {
     return get("A." + of) + ' ' + get("B." + of) + ' ' + get("D." + of);
   }
 
-  std::shared_ptr<const Program> program_ = compile_text(kSource);
+  std::shared_ptr<const Program> program_ =
+      compile_text(kSource, {.dialect = {.rules = Level::k0_8}});
   Bytes image_{program_->initial_image().begin(), program_->initial_image().end()};
 };
 
-TEST_F(Press, LastsAsLongAsTheSlowestTaskThatUsesIt) {
-  EXPECT_EQ(scans_to_see(*program_, program_->find_tag("Jog"), 100), 7);
-  EXPECT_EQ(scans_to_see(*program_, program_->find_tag("Jog"), 6), 3);
-  EXPECT_EQ(scans_to_see(*program_, program_->find_tag("Taken"), 100), 1);
+TEST_F(Press, WaitsForTheSlowestTaskThatUsesIt) {
+  const auto interval_of = [&](std::string_view name) {
+    const Button button = button_for(*program_, program_->find_tag(name));
+    return button_readers_of(*program_).longest_interval(button.bit, kAllViews);
+  };
+  EXPECT_EQ(interval_of("Jog"), 7);
+  EXPECT_EQ(interval_of("Taken"), 1);
 }
 
-TEST_F(Press, IsSeenOnceByEveryTaskHoweverSoonTheNextComes) {
-  std::mt19937 random(1);
-  for (int count = 0; count < 100; ++count) {
-    scan(random() % 2 == 0 ? 0 : static_cast<int>(random() % 20));
-    while (!press("Jog")) scan();
+TEST_F(Press, IsHeldAndThenRestsByItsTimer) {
+  for (int count = 0; count < 5; ++count) {
+    press("Jog");
+    scan(13);
+    EXPECT_TRUE(Presses::any_in(image_));
+    scan();
+    EXPECT_FALSE(Presses::any_in(image_));
   }
-  scan(14);
-  EXPECT_EQ(counts("Jogs"), "100 100 100");
-  EXPECT_FALSE(Presses::any_in(image_));
-}
-
-TEST_F(Press, IsNotStretchedByAnotherThatComesForTheSameScan) {
-  ASSERT_TRUE(press("Jog"));
-  while (!press("Nudge")) scan();
-  scan(20);
-  EXPECT_EQ(counts("Jogs"), "1 1 1");
-  EXPECT_EQ(get("Nudges"), "1");
+  EXPECT_EQ(counts("Jogs"), "5 5 5");
 }
 
 TEST_F(Press, EndsWhenTheProgramResetsIt) {
-  ASSERT_TRUE(press("Taken"));
+  press("Taken");
   scan(20);
   EXPECT_EQ(get("Takes"), "1");
 }
 
 TEST_F(Press, DoesNotComeLateAfterAHaltUnlessItStops) {
-  ASSERT_TRUE(press("Jog"));
-  interrupt_presses(image_);
-  ASSERT_TRUE(press("Halt", true));
-  interrupt_presses(image_);
-  ASSERT_TRUE(press("Halt", true));
-  scan(20);
+  for (const std::string_view name : {"Jog", "Halt"}) {
+    press(name);
+    interrupt_presses(image_);
+    scan(20);
+  }
   EXPECT_EQ(counts("Jogs"), "0 0 0");
   EXPECT_EQ(counts("Halts"), "1 1 1");
-}
-
-TEST_F(Press, ThatStopsEndsAnotherAndIsSeenByItself) {
-  ASSERT_TRUE(press("Jog"));
-  ASSERT_TRUE(press("Halt"));
-  EXPECT_FALSE(press("Jog"));
-  scan(20);
-  EXPECT_EQ(counts("Jogs"), "0 0 0");
-  EXPECT_EQ(counts("Halts"), "1 1 1");
-}
-
-TEST_F(Press, IsOverIfAnEarlierReleaseHasRunTheProgramSince) {
-  ASSERT_TRUE(press("Jog"));
-  scan();
-  const Presses left(image_);
-  Presses(program_->initial_image()).put(image_);
-  scan(30);
-  const std::string before = counts("Jogs");
-  left.put(image_);
-  scan(20);
-  EXPECT_EQ(counts("Jogs"), before);
-}
-
-TEST_F(Press, LeavesNoLongerRestAfterManyChangesThanAfterOne) {
-  ASSERT_TRUE(press("Jog"));
-  scan(7);
-  for (int changes = 0; changes < 5; ++changes) Presses(image_).leave_rest_in(image_);
-  scan(13);
-  EXPECT_FALSE(press("Jog"));
-  scan();
-  EXPECT_TRUE(press("Jog"));
 }
 
 TEST_F(Press, IsOnlyForABoolThatStaysInTheProgram) {

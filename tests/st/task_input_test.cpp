@@ -37,6 +37,32 @@ TEST(SlowTask, SeesEveryLatchedPulseByAnyName) {
   }
 }
 
+TEST(SlowTask, OfEveryKindSeesEachPulseAndTripHoweverItReadsThem) {
+  for (const std::string_view task : {"CONTINUOUS := TRUE, SLICE := 900", "INTERVAL := T#40ms",
+                                      "INTERVAL := T#40ms, SINGLE := Never"}) {
+    for (const std::string_view eye : {"Eye", "Beside^.1"}) {
+      Machine machine(
+          fmt::format("VAR_GLOBAL Eye AT %IX2.1 : BOOL; Status AT %IB1 : BYTE; Never : BOOL; "
+                      "END_VAR {} CONFIGURATION C TASK T({}); PROGRAM Slow WITH T : Main; "
+                      "END_CONFIGURATION",
+                      program_of("Pulses, Trips : CTU; i, Sum : DINT; Beside : POINTER TO BYTE;",
+                                 fmt::format("Beside := ADR(Status) + 1; Pulses(CU := {}); Trips("
+                                             "CU := Status.2); FOR i := 1 TO 900 DO Sum := i; "
+                                             "END_FOR;",
+                                             eye)),
+                      task),
+          {.input_events = {{.latched = {17}, .news = {10, 12}}}});
+      EXPECT_TRUE(machine.program().has_slow_tasks());
+      for (int count = 0; count < 5; ++count) {
+        machine.trace("Eye", "1 0", "Eye");
+        machine.trace("Status", "4 0", "Eye");
+        machine.scan(19);
+      }
+      EXPECT_EQ(machine.get_all("Slow.Pulses.CV Slow.Trips.CV"), "5 5") << task << ", " << eye;
+    }
+  }
+}
+
 TEST(SlowTask, SeesThePulsesOfALogixTag) {
   CompileOptions options = kCoupler;
   options.dialect.wired_tags = {{"In.5", "%IX0.1"}};

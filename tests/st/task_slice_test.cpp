@@ -3,7 +3,6 @@
 #include "st/logix_export.hpp"
 #include "st/machine.hpp"
 #include "st/prescan.hpp"
-#include "st/presses.hpp"
 #include "st/task_runs.hpp"
 #include "st/translate.hpp"
 
@@ -310,45 +309,6 @@ TEST(TaskSlices, TheDescriptionMayGiveTheSliceThatAFileCannot) {
   for (const std::string& source : {text, program_of("", "")}) {
     EXPECT_THAT(errors_of(source, {.dialect = {.slices = {{"Other", 1000}}}}),
                 HasSubstr("a slice is given for 'Other', but no such task runs"));
-  }
-}
-
-TEST(TaskSlices, APressLastsUntilAWholeRunHasHadIt) {
-  const std::string units =
-      "VAR_GLOBAL Jog : BOOL; END_VAR " + around_work("Jogs : CTU;", "", "Jogs(CU := Jog);");
-  Machine machine(two_tasks(units, "CONTINUOUS := TRUE, SLICE := 1000"));
-  Button button = button_for(machine.program(), machine.program().find_tag("Jog"));
-  button.value = 1;
-  const Program& program = machine.program();
-  Bytes& image = machine.image();
-  Bytes marks(image.size() / kLineBytes);
-  for (int count = 1; count <= 12; ++count) {
-    for (int wait = 0; wait < count; ++wait) program.scan(image.data(), {}, marks.data());
-    Presses presses(image);
-    ASSERT_TRUE(presses.add({&button, 1}, 1, false));
-    presses.put(image);
-    while (Presses::any_in(image)) program.scan(image.data(), {}, marks.data());
-    EXPECT_EQ(machine.get("Slow.Jogs.CV"), fmt::to_string(count));
-  }
-}
-
-TEST(TaskSlices, SoDoesTheRestAfterItThoughThatRunIsLonger) {
-  const std::string units =
-      "VAR_GLOBAL Jog : BOOL; END_VAR " +
-      around_work("Jogs : CTU;", "IF NOT Jog THEN FOR i := 1 TO 3000 DO Sum := i; END_FOR; END_IF;",
-                  "Jogs(CU := Jog);");
-  Machine machine(two_tasks(units, "CONTINUOUS := TRUE, SLICE := 1000"));
-  Button button = button_for(machine.program(), machine.program().find_tag("Jog"));
-  button.value = 1;
-  Bytes& image = machine.image();
-  Bytes marks(image.size() / kLineBytes);
-  for (int count = 1; count <= 4; ++count) {
-    Presses presses(image);
-    ASSERT_TRUE(presses.add({&button, 1}, 1, false));
-    presses.put(image);
-    while (Presses::any_in(image))
-      ASSERT_FALSE(machine.program().scan(image.data(), {}, marks.data()));
-    EXPECT_EQ(machine.get("Slow.Jogs.CV"), fmt::to_string(count));
   }
 }
 

@@ -152,7 +152,7 @@ TEST_F(ExposedPatterns, GiveATagForEachControllerThatMatches) {
   for (const plant::Exposed& each : scada.tags) names.push_back(each.name.full());
   EXPECT_THAT(names,
               testing::ElementsAre("tank.Level", "l2.Level", "l1.Level", "l2.Start", "l1.Start"));
-  EXPECT_THAT(scada.momentary, testing::ElementsAre(4, 3));
+  for (const plant::Exposed& each : scada.tags) EXPECT_EQ(each.momentary, each.name.tag == "Start");
 }
 
 TEST_F(ExposedPatterns, TakeTheirMemoryOnceForAllDescriptionsThatAgreeOnThem) {

@@ -55,7 +55,8 @@ listing::Scan FilmedScans::at(capture::Cycle cycle) {
   st::show_presses(after, {0, static_cast<std::uint32_t>(size)}, after);
   listing::Scan scan{.after = after, .ran = !ledger.halted(), .time = ledger.time};
   // A press is a write before each scan that it lasts.
-  if (!before_.empty() && !st::Presses(ByteView(before_).subspan(kLedgerBytes)).is_held()) {
+  if (!before_.empty() && !st::Presses(ByteView(before_).subspan(kLedgerBytes)).is_held() &&
+      !st::Presses::any_in(after)) {
     const replica::Ledger earlier = ledger_of(before_);
     if (earlier.write_count == ledger.write_count && earlier.run_began == ledger.run_began)
       scan.before = ByteView(before_).subspan(kLedgerBytes);

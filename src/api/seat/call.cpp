@@ -99,9 +99,10 @@ client::Reply offer_id_of_seat(const Backend& backend, const plant::Plant& plant
   if (seat.role != Role::primary) {
     offer = elsewhere(controller, seat);
     offer.scan = seat.anchored_in;
-  } else if (seat.halts.need_operator()) {
+  } else {
     const Instant now = os::now();
-    offer.stopped_for = now - std::min(seat.stop_marked_by, now);
+    offer.marked_for = now - std::min(seat.stop_marked_by, now);
+    if (seat.halts.need_operator()) offer.stopped_for = offer.marked_for;
   }
   offer.id = client::make_id(plant, question, seat.anchor, seat.stop_mark);
   tell_time(offer);

@@ -7,6 +7,7 @@
 #include "api/seat/off_couplers.hpp"
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "replica/calls/pressing.hpp"
 #include "replica/start/evidence.hpp"
 
 namespace vplc::api {
@@ -18,12 +19,13 @@ using Kind = replica::Request::Kind;
 
 const char* doubt_of_press(const replica::Request& request) {
   if (request.repeated) {
-    return "has made this write before, but does not run its program now, or some task may have "
-           "missed the press. Look at the machine, and press again with a new id";
+    return "has made this write before, but some task may have missed the press. Look at the "
+           "machine, and press again with a new id";
   }
-  if (std::ranges::any_of(request.presses, [](auto each) { return each.stops; })) {
-    return "does not run its program now. It keeps this stop for the program, but not through a "
-           "deploy or a restart. Press again after either";
+  if (replica::presses_only_stops(request)) {
+    return "does not run its program now, or this button has been forced or removed. It keeps this "
+           "stop for the program, but until its upgrade is committed perhaps not for good. Look at "
+           "the machine, and press again";
   }
   return "was halted, or took a stop, during this press, so some tasks may have seen it and others "
          "not. The write's other values were made";
@@ -32,15 +34,27 @@ const char* doubt_of_press(const replica::Request& request) {
 client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   if (request.missed_write) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
-    return {
-        .result = client::Result::refused,
-        .message = "it may have been sent before another connection wrote that value. Repeat it"};
+    return {.result = client::Result::refused,
+            .message = "it may have been sent before another client wrote that value. Repeat it"};
+  }
+  if (request.panel && !request.panel->starts && !request.panel->retired) {
+    return {.result = client::Result::refused,
+            .message = "this press may have been sent before a stop. Repeat it"};
   }
   if (request.panel) {
+    return {
+        .result = client::Result::refused,
+        .message =
+            "this start may have been sent before a stop from any client, or a restart. The panel "
+            "must connect anew to start",
+        .overtaken = true};
+  }
+  if (request.intent.starts) {
     return {.result = client::Result::refused,
             .message =
-                "this start may have been sent before a stop from a panel, or a restart. The panel "
-                "must connect anew to start",
+                "A LATER STOP has overtaken this start, or may have, or the controller has "
+                "faulted or been restarted since. Nothing was written. If it is still "
+                "wanted, send it again with a new id",
             .overtaken = true};
   }
   return {.result = client::Result::refused,
@@ -121,6 +135,9 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
                                                            : client::Result::unavailable,
                      "has no standby, and takes no write that only one disk would have. Bring "
                      "another of its hosts back");
+    case Outcome::not_yet:
+      return failure(client::Result::unavailable,
+                     "takes no press until its tasks have seen the last one end");
     case Outcome::not_running:
       return failure(
           client::Result::refused,

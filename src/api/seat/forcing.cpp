@@ -6,6 +6,7 @@
 
 #include "api/expiry.hpp"
 #include "api/forces.hpp"
+#include "api/seat/controls.hpp"
 
 namespace vplc::api {
 namespace {
@@ -27,6 +28,8 @@ client::Reply change_forces(SeatVisit& visit, ForceCommand command, const replic
   const auto request = visit.new_request(Kind::write);
   request->force_command = command;
   request->force_entry = force;
+  // A released variable keeps its value, but a button must not stay on.
+  if (command != ForceCommand::set) release_buttons(visit, request->bytes);
   const client::Reply reply = visit.submit(request, [&] {
     client::Reply made = visit.perform(request);
     if (!made.done() || !request->force_refused) return made;

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "api/backup.hpp"
-#include "api/seat/aliases.hpp"
-#include "api/seat/presses.hpp"
+#include "api/seat/controls.hpp"
+#include "api/seat/intent.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "replica/calls/shown_forces.hpp"
@@ -99,21 +99,23 @@ client::Reply read_tags(SeatVisit& visit) {
   return reply;
 }
 
-void prepare_write(const SeatVisit& visit, replica::Request& request) {
+std::optional<client::Reply> prepare_write(const SeatVisit& visit, replica::Request& request) {
   const client::Call& call = visit.call();
   const std::vector<client::Assignment> assignments =
       call.verb == client::Verb::write
           ? std::vector<client::Assignment>{{call.tags.front(), call.value}}
           : client::assignments_in(call.value);
   request.bytes = patches_of(visit.program(), assignments);
-  find_presses(visit, request);
-  request.more_regions = aliases_of(visit, request.bytes);
+  find_intent(visit, request);
+  return refusal_if_behind(visit, request, assignments);
 }
 
 client::Reply write_tags(SeatVisit& visit) {
   const auto request = visit.new_request(Kind::write);
-  prepare_write(visit, *request);
-  return visit.submit(request, [&] { return visit.perform(request); });
+  if (const std::optional<client::Reply> refusal = prepare_write(visit, *request)) return *refusal;
+  client::Reply reply = visit.submit(request, [&] { return visit.perform(request); });
+  if (reply.done()) visit.await_seat([&] { return visit.shows_stop_of(*request); });
+  return reply;
 }
 
 Bytes patches_of(const st::Program& program, const std::vector<client::Assignment>& assignments) {
@@ -165,6 +167,7 @@ client::Reply restore(SeatVisit& visit) {
   const auto request = visit.new_request(Kind::write);
   request->between_runs = true;
   request->bytes = found.patches;
+  release_buttons(visit, request->bytes);
   // A run that an operator has stopped would go on with what it read before the restore.
   if (!st::sliced_tasks_of(visit.program()).empty())
     wire::append_patch(request->bytes, {st::kRunFlagsAt, st::kMidRun, Bytes{0}});

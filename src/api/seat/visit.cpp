@@ -94,6 +94,16 @@ bool SeatVisit::await_seat(const std::function<bool()>& wanted) {
   return false;
 }
 
+bool SeatVisit::shows_stop_of(const replica::Request& request) const {
+  if (!request.intent.stops) return true;
+  const replica::SeatStatus seat = backend_.seat(controller_.id);
+  // A later stop's time says nothing of this one's.
+  const bool is_old =
+      seat.stop_marked_by + kDoubtOfArrival <= os::now() ||
+      period() * static_cast<std::int64_t>(seat.cycle - request.scan.cycle) > kDoubtOfArrival;
+  return seat.role != Role::primary || (seat.cycle >= request.scan.cycle && is_old);
+}
+
 client::Reply SeatVisit::fetch(Region region, Bytes& memory, SameScan* scan) {
   if (seat_.role != Role::primary) return elsewhere(controller_, seat_);
   const auto request = new_request(Kind::read);
@@ -178,7 +188,6 @@ void SeatVisit::label(replica::Request& request) const {
   // The caller then compares the clocks again, and repeats it.
   if (call_.ticket && calendar_steps.was_set_back_since(call_.ticket->drawn))
     request.enter_by = Instant::min();
-  request.panel = call_.panel;
   if (request.panel) {
     for (Instant* time : {&request.panel->opened, &request.panel->heard, &request.panel->arrived}) {
       *time = now + std::min(time->time_since_epoch() - calendar, Duration());
@@ -197,7 +206,7 @@ client::Reply SeatVisit::reply_to(const replica::Request& request, replica::Outc
       .scan = request.repeated && !request.change ? request.first_entered : request.scan,
       .copies = request.copies,
       .lacks_receipt = request.lacks_receipt};
-  if (call_.verb != client::Verb::write && call_.verb != client::Verb::write_several) return reply;
+  if (!is_write(call_.verb)) return reply;
   return confirm_on_two_disks(std::move(reply), "write");
 }
 

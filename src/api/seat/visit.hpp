@@ -4,6 +4,7 @@
 
 #include "api/audit_log.hpp"
 #include "api/backend.hpp"
+#include "net/tcp_peer.hpp"
 
 namespace vplc::api {
 
@@ -34,6 +35,9 @@ class SeatVisit {
   client::Reply refresh_seat();
   /// False if the status is still not as `wanted` after a few seconds.
   bool await_seat(const std::function<bool()>& wanted);
+  /// False while the published status is older than the request's stop, or that is more recent than
+  /// kDoubtOfArrival. Its answer must wait for both, or a start that follows it could be refused.
+  [[nodiscard]] bool shows_stop_of(const replica::Request& request) const;
 
   /// What else was so in the scan that an image is from.
   struct SameScan {
@@ -75,6 +79,9 @@ class SeatVisit {
 /// How long a request may take besides its wait for the next scans. A restart spends a second on
 /// hosts that are gone.
 inline constexpr Duration kSeatPatience = std::chrono::seconds(3);
+
+/// A request may have reached this machine so much earlier than the kernel says.
+inline constexpr Duration kDoubtOfArrival = 2 * net::kLongestTick;
 
 /// Fills in the offer's ticket, and the calendar that the caller is to state its times by.
 void tell_time(client::Reply& offer);

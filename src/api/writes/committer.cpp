@@ -75,8 +75,8 @@ std::optional<client::Reply> Committer::prepare(Job& job) try {
   SeatVisit& visit = *job.visit;
   if (visit.seat().role != replica::Role::primary) return elsewhere(controller, visit.seat());
   job.request = visit.new_request(replica::Request::Kind::write);
-  prepare_write(visit, *job.request);
-  job.request->may_queue = true;
+  if (std::optional<client::Reply> refusal = prepare_write(visit, *job.request)) return refusal;
+  job.request->may_queue = !job.request->is_only_stop();
   job.request->bell = bell_;
   visit.label(*job.request);
   if (is_expired(job.write.call)) return expired();
@@ -91,10 +91,12 @@ std::optional<client::Reply> Committer::prepare(Job& job) try {
 bool Committer::take_room(const Job& job) {
   const std::lock_guard lock(mutex_);
   std::size_t& count = counts_[job.visit->controller().id];
-  if (count >= replica::kMostQueuedWrites || patch_bytes_ >= client::kMaxWriteBytes) return false;
   // The first is the oldest.
   const auto [first, end] = passed_.equal_range(job.visit->controller().id);
-  if (first != end && first->second >= replica::kAnchorDepth) return false;
+  const bool is_full = count >= replica::kMostQueuedWrites ||
+                       patch_bytes_ >= client::kMaxWriteBytes ||
+                       (first != end && first->second >= replica::kAnchorDepth);
+  if (is_full && job.request->may_queue) return false;
   for (auto each = first; each != end; ++each) ++each->second;
   ++count;
   patch_bytes_ += job.request->bytes.size();
@@ -108,9 +110,15 @@ std::pair<Committer::Jobs, Instant> Committer::take_ended() {
   const std::lock_guard lock(mutex_);
   for (auto at = open_.begin(); at != open_.end();) {
     const auto job = at++;
-    const std::optional<Outcome> outcome = job->request->poll(now);
+    if (!job->outcome) job->outcome = job->request->poll(now);
+    const std::optional<Outcome> outcome = job->outcome;
     if (!outcome) {
       next = std::min(next, job->request->given_up_at());
+      continue;
+    }
+    if (outcome == Outcome::done && now < job->request->given_up_at() &&
+        !job->visit->shows_stop_of(*job->request)) {
+      next = std::min(next, now + std::chrono::milliseconds(1));
       continue;
     }
     job->reply = job->visit->reply_to(*job->request, *outcome);

@@ -33,6 +33,7 @@ class Committer {
     std::shared_ptr<const plant::Loaded> loaded;
     std::unique_ptr<SeatVisit> visit;
     SeatVisit::Request request;
+    std::optional<replica::Outcome> outcome;
     client::Reply reply;
   };
   using Jobs = std::list<Job>;

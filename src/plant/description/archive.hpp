@@ -78,7 +78,7 @@ void visit_members(Part& part, auto& io) {
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
        networks, one_port, rules, level, heal_after, trusts_disks);
   } else if constexpr (std::is_same_v<Type, Scada>) {
-    auto& [tags, modbus, mqtt, momentary, lines] = part;
+    auto& [tags, modbus, mqtt, lines] = part;
     if constexpr (std::is_const_v<Part>) {
       io(tags);
     } else {
@@ -88,7 +88,7 @@ void visit_members(Part& part, auto& io) {
       for (Exposed each; list.size() < count; list.add(each)) io(each);
       tags = std::move(list).finish();
     }
-    io(modbus, mqtt, momentary, lines);
+    io(modbus, mqtt, lines);
   } else if constexpr (std::is_same_v<Type, Mqtt>) {
     auto& [machine, port, tls, user, group, node, primary_host, interval] = part;
     io(machine, port, tls, user, group, node, primary_host, interval);

@@ -162,7 +162,6 @@ void find_exposed_controllers(Plant& plant) {
     try {
       Exposed exposed = pattern;
       for (TagName& name : names.expand(pattern.name.tag)) {
-        if (exposed.momentary) scada.momentary.push_back(tags.size());
         exposed.name = std::move(name);
         tags.add(exposed);
       }
@@ -175,9 +174,6 @@ void find_exposed_controllers(Plant& plant) {
   scada.tags = std::move(tags).finish();
   scada.source_lines = std::move(lines);
   refuse_repeats(plant);
-  std::ranges::stable_sort(scada.momentary, {}, [&](std::uint32_t place) {
-    return std::string_view(scada.tags[place].name.controller);
-  });
 }
 
 }  // namespace vplc::plant

@@ -127,8 +127,6 @@ struct Scada {
   ModbusServer modbus;
   /// Only with tags.
   Mqtt mqtt;
-  /// The places in `tags` of the momentary ones, in the order of their controllers' names.
-  std::vector<std::uint32_t> momentary;
   /// For each of `tags`. They are apart, since an edit above them changes all.
   std::vector<std::uint32_t> source_lines;
 

@@ -33,6 +33,7 @@ void check_use(const Exposed& exposed, const st::Program& program, const st::Tag
 
 void check_momentary(const Controller& controller, const st::Program& program, const st::Tag& tag) {
   const st::Button button = st::button_for(program, tag);
+  st::require_unlinked(program, button);
   const auto names_it = [&](const InitialValue& value) {
     return program.find_tag(value.tag).name == tag.name;
   };
@@ -40,7 +41,8 @@ void check_momentary(const Controller& controller, const st::Program& program, c
       std::ranges::any_of(controller.initial_values, names_it)) {
     throw InputError("a momentary tag rests at FALSE, so give it no initial value");
   }
-  const std::int64_t scans = st::scans_to_see(program, tag, INT64_MAX);
+  std::int64_t scans = 1;
+  for (const std::int64_t each : program.slow_tasks_of(tag)) scans = std::max(scans, each);
   if (scans > 1 && scans * controller.period > st::kLongestPress) {
     throw InputError(fmt::format(
         "a task of {} may use it, and a press lasts at most {}. Latch it in a quicker task, and "

@@ -5,8 +5,8 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/calls/force_table.hpp"
-#include "replica/calls/press_marks.hpp"
-#include "replica/calls/stop_order.hpp"
+#include "replica/calls/pressing.hpp"
+#include "replica/calls/stop_rules.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/roles/copy.hpp"
 #include "st/task_runs.hpp"
@@ -35,77 +35,16 @@ bool can_change(const Request& request, const Ledger& ledger, const Edition& new
 /// Commands, forces and deploys must work however few copies are left.
 bool writes_values(const Request& request) {
   return request.kind == Request::Kind::write && request.command == RunCommand::none &&
-         !request.bytes.empty();
-}
-
-bool is_stop(const Request& request) {
-  return request.command == RunCommand::stop || (request.panel && request.panel->only_stops());
+         request.force_command == ForceCommand::none && !request.bytes.empty();
 }
 
 bool is_repeat(const Request& request, const Ledger& ledger) {
   return find_write(ledger, request.id) != nullptr;
 }
 
-/// Whether all that comes on the connection now was sent after its address's latest stop.
-bool has_seen_stop(const PanelCommand& panel, Image& image) {
-  const Ledger& ledger = image.ledger();
-  const std::size_t place = place_of(ledger.panel_stops, panel.address);
-  const PanelStop& stop = ledger.panel_stops[place];
-  return stop.mark == kNoStopMark || stop.seen_by == panel.connection ||
-         image.write_dates().of_panel_stop(ledger, place) < panel.opened;
-}
-
-Instant earliest_sending(const PanelCommand& panel) {
-  return std::max({panel.opened, panel.heard, panel.arrived - kLongestPanelDelay});
-}
-
-/// Whether the request may have been sent before another address's stop, or before this run.
-bool missed_other_stop(const PanelCommand& panel, Image& image) {
-  const Ledger& ledger = image.ledger();
-  const WriteDates& dates = image.write_dates();
-  const Instant sent_after = earliest_sending(panel);
-  const std::size_t own = place_of(ledger.panel_stops, panel.address);
-  for (std::size_t place = 0; place < kPanelStops; ++place) {
-    if (place != own && ledger.panel_stops[place].mark != kNoStopMark &&
-        dates.of_pressed_stop(ledger, place) >= sent_after) {
-      return true;
-    }
-  }
-  return ledger.run_from != 0 && dates.of_run(ledger) >= sent_after;
-}
-
-void note_panel(const PanelCommand& panel, std::uint32_t mark, bool missed, Image& image) {
-  const auto note = [&](const PanelStops& stops, std::uint32_t seen_by, bool idle) {
-    image.set(stops[place_of(stops, panel.address)],
-              PanelStop{panel.address, seen_by, mark, panel.written.offset,
-                        static_cast<std::uint16_t>(panel.written.size),
-                        static_cast<std::uint8_t>(missed), static_cast<std::uint8_t>(idle)});
-  };
-  const Ledger& ledger = image.ledger();
-  note(ledger.panel_writes, panel.host, !panel.sets);
-  if (!panel.stops) return;
-  const Instant pressed =
-      image.write_dates().of_pressed_stop(ledger, place_of(ledger.panel_stops, panel.address));
-  note(ledger.panel_stops, has_seen_stop(panel, image) ? panel.connection : 0,
-       panel.idle && pressed != kNever);
-}
-
-bool is_overtaken(const PanelCommand& panel, Image& image) {
-  if (panel.retired) return !panel.only_stops();
-  return panel.starts && (!has_seen_stop(panel, image) || missed_other_stop(panel, image));
-}
-
-/// A stop waits for no other call, so it may have got ahead of a start that was given before it.
-bool is_overtaken(const Request& request, Image& image) {
-  const Ledger& ledger = image.ledger();
-  if (request.panel) return is_overtaken(*request.panel, image);
-  const bool starts = request.command == RunCommand::start || request.command == RunCommand::run;
-  return starts && request.stop_mark && request.stop_mark != ledger.stop_mark;
-}
-
 bool is_forced(st::Button button, const Ledger& ledger) {
   return std::ranges::any_of(ledger.active_forces(), [&](const Force& force) {
-    return button.offset() - force.offset < force.size && (force.mask & button.mask()) != 0;
+    return force.holds(button.offset(), button.mask());
   });
 }
 
@@ -122,6 +61,13 @@ MaybeOutcome refusal_of(const Request& request, Image& image) {
                           [&](st::Button each) { return is_forced(each, ledger); }))
     return Outcome::forced;
   return std::nullopt;
+}
+
+/// Adds a whole turn of the ring to the count of writes, which brings no id nearer to being
+/// forgotten.
+void save_at_once(Image& image) {
+  const Ledger& ledger = image.ledger();
+  image.set(ledger.write_count, ledger.write_count + ledger.writes.size());
 }
 
 void copy_regions(Image& image, std::span<const Region> regions, std::uint8_t* into) {
@@ -164,13 +110,15 @@ void Clients::submit(Request& request) {
     return entry.request->sampling.has_value() == request.sampling.has_value() &&
            entry.request->may_queue == request.may_queue;
   };
-  const std::size_t room = request.sampling    ? kRoomForSamples
-                           : request.may_queue ? kMostQueuedWrites
-                           : is_stop(request)  ? kMostWaiting + kRoomForStops
-                                               : kMostWaiting;
+  const std::size_t room = request.sampling         ? kRoomForSamples
+                           : request.may_queue      ? kMostQueuedWrites
+                           : request.is_only_stop() ? kMostWaiting + kRoomForStops
+                                                    : kMostWaiting;
   if (std::cmp_greater_equal(std::ranges::count_if(entries(), is_alike), room))
     return request.finish(Outcome::busy);
-  if (request.ticket && !order_.admit(request.place, *request.ticket) && !is_stop(request))
+  // A panel has no time to draw another ticket for its stop.
+  if (request.ticket && !order_.admit(request.place, *request.ticket) &&
+      !(request.panel && request.is_only_stop()))
     return request.finish(Outcome::passed);
   entries_[count_++] = {.request = &request, .queues = request.may_queue};
 }
@@ -209,7 +157,7 @@ void Clients::refuse_values(Image& image) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     Request& request = *entry.request;
     if (entry.stage == Stage::waiting)
-      entry.is_alone = is_stop(request) || request.needs_no_standby;
+      entry.is_alone = request.is_only_stop() || request.needs_no_standby;
     if (entry.stage != Stage::waiting || !writes_values(request) || entry.is_alone ||
         is_repeat(request, image.ledger()) || refusal_of(request, image)) {
       return std::nullopt;
@@ -242,31 +190,11 @@ void Clients::pass_on_resets(Copy& copy, Instant now) {
   }
 }
 
-// Presses and changes take turns, since a change holds up the tasks that are to see a press.
-void Clients::wait_for_presses(Image& image) {
-  const Ledger& ledger = image.ledger();
-  st::Presses presses(image.program());
-  const bool is_pressed = !ledger.halted() && st::Presses::any_in(image.program());
-  const bool winds_down = st::has_run_flag(image.program(), st::kMidRun) && has_held_change();
+void Clients::hold_changes_for_presses(const Ledger& ledger) {
+  if (ledger.halted() || !ledger.presses.has(Press::Phase::held)) return;
   for (Entry& entry : entries()) {
-    const Request& request = *entry.request;
-    if (entry.stage != Stage::waiting) continue;
-    if (request.change || request.force_command == ForceCommand::set) {
-      if ((presses.is_held() && !ledger.halted()) || (request.change && is_pressed))
-        entry.stage = Stage::held;
-    } else if (!request.presses.empty() && !is_repeat(request, ledger) &&
-               !refusal_of(request, image) &&
-               ((winds_down && !presses_only_stops(request)) ||
-                !presses.add(request.presses, request.press_scans, ledger.halted()))) {
-      entry.stage = Stage::queued;
-    }
+    if (entry.stage == Stage::waiting && entry.request->change) entry.stage = Stage::held;
   }
-}
-
-bool Clients::has_held_change() const {
-  return std::ranges::any_of(entries(), [](const Entry& entry) {
-    return entry.stage == Stage::held && entry.request->change;
-  });
 }
 
 void Clients::queue_surplus() {
@@ -284,7 +212,8 @@ void Clients::queue_surplus() {
       return earlier.stage == Stage::queued && share_a_place(earlier.request->place, request.place);
     };
     // Only a stop gets ahead of a write to its place.
-    if (!entry.queues && count > kAnchorDepth && !(request.panel && request.panel->stops))
+    const bool stops = request.intent.stops || (request.panel && request.panel->stops);
+    if (!entry.queues && count > kAnchorDepth && !stops)
       entry.queues = std::any_of(entries_.data(), &entry, is_ahead);
     if (entry.queues && ++count > kAnchorDepth) entry.stage = Stage::queued;
   }
@@ -308,15 +237,12 @@ void Clients::change_program(Image& image, const Editions& editions) {
         image.program(), (ledger.stopped & kStoppedByOperator) != 0,
         static_cast<bool>(ledger.fault()));
     if (request.change->active_step != nullptr) continue;
-    const CouplerSet before = editions.find(ledger.edition)->couplers;
-    image.set_unheard((image.unheard() | ~before) & editions.newest().couplers);
-    const st::Presses presses(image.program());
+    const Edition& before = *editions.find(ledger.edition);
+    image.set_unheard((image.unheard() | ~before.couplers) & editions.newest().couplers);
     image.change_program(editions.newest(), request.change->plan);
-    // Only in a halt can there be any. A slow task would take the next press for the last
-    // one. `apply_writes` records it.
-    presses.leave_rest_in(image.program());
-    if (presses.is_held()) mark_displaced_presses(image, request, false);
+    carry_presses(image, *before.program, *editions.newest().program, request.change->plan);
     order_.forget_places();
+    values_.forget_places();
     for (std::size_t at = 0; at < ledger.force_count; ++at)
       image.set(ledger.forces[at], request.carried_forces[at]);
     image.set(ledger.fault_site, UINT32_MAX);  // It names a place in the old program.
@@ -330,126 +256,113 @@ void Clients::change_program(Image& image, const Editions& editions) {
   });
 }
 
-bool Clients::gives_way(Request& request, Image& image, Instant now) {
-  if (!request.panel || request.panel->only_stops()) return false;
+MaybeOutcome Clients::judge(Request& request, Image& image, Instant now, bool winds_down) {
+  if (const MaybeOutcome refusal = refusal_of(request, image)) return refusal;
+  if (request.intent.watched != nullptr) values_.watch(request.intent.watched);
+  // Long runs wind down only once no press is under way.
+  if (!request.presses.empty() &&
+      (!has_room_for(request, image.ledger()) || (winds_down && !presses_only_stops(request))))
+    return Outcome::not_yet;
+  if (!request.panel || request.is_only_stop()) return std::nullopt;
   const bool changes =
       !request.presses.empty() || !wire::change_nothing(request.bytes, image.program());
-  request.missed_write = changes && panels_.may_undo_another(*request.panel);
-  if (request.missed_write) {
-    panels_.note_refused(*request.panel, now);
-  } else {
-    panels_.note_made(*request.panel, changes, now);
-    for (PanelCommand alias = *request.panel; const Region place : request.more_regions) {
-      alias.written = place;
-      panels_.note_made(alias, changes, now);
-    }
-  }
-  return request.missed_write;
+  request.missed_write = changes && values_.may_undo_another(*request.panel, request.bytes);
+  if (!request.missed_write) return std::nullopt;
+  values_.note_refused(*request.panel, now);
+  return Outcome::overtaken;
+}
+
+ByteView Clients::make(Request& request, Image& image, Instant now) {
+  const Ledger& ledger = image.ledger();
+  const bool presses_stop =
+      std::ranges::any_of(request.presses, [](st::Button each) { return each.stops != 0; });
+  const bool stops = presses_stop || (request.intent.stops &&
+                                      !values_.has_only_idle_stops(request, image.program(), now));
+  if (stops) end_starts(image);
+  if (request.force_command == ForceCommand::set) end_presses_under(request.force_entry, image);
+  const PressMark mark = add_presses(request, image);
+  // Any change of the count makes every copy save this scan at once.
+  image.set(ledger.write_count, ledger.write_count + 1);
+  image.set(ledger.writes[ledger.write_count % ledger.writes.size()], with_mark(request.id, mark));
+  // Of two starts at once, the second finds the program running, and must leave it alone.
+  const bool is_idle =
+      request.command == RunCommand::start && (ledger.stopped & kStoppedByOperator) == 0;
+  const ByteView patches = is_idle ? ByteView() : ByteView(request.bytes);
+  values_.note_made(request, image.program(), now);
+  // A stop that finds the machine running is no idle button.
+  if (request.panel && request.panel->idle)
+    request.panel->idle = !presses_stop && wire::change_nothing(patches, image.program());
+  wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
+  obey(request, stops, image);
+  return patches;
 }
 
 std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now,
                                                 std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
+  const bool winds_down = runs_.awaits_rest();
   if (const ByteView patch = runs_.steer(image, late_mark); !patch.empty())
     applied_[applied++] = patch;
-  st::Presses presses(image.program());
-  bool has_pressed = false;
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
     request.repeated = is_repeat(request, ledger);
     request.began_run = request.repeated && ledger.resumed_by == request.id;
-    entry.refusal = request.repeated ? std::nullopt : refusal_of(request, image);
-    if (!request.repeated && !entry.refusal && gives_way(request, image, now))
-      entry.refusal = Outcome::overtaken;
+    entry.refusal = request.repeated ? std::nullopt : judge(request, image, now, winds_down);
+    entry.is_pressing = !entry.refusal && !request.presses.empty();
     if (entry.refusal) continue;
-    if (!request.presses.empty()) {
-      const bool others_are_held = presses.is_held();
-      if (!request.repeated &&
-          !presses.add(request.presses, request.press_scans, ledger.halted())) {
-        entry.stage = Stage::queued;
-        continue;
-      }
-      // A start that has waited for its turn must not follow a stop that came after it.
-      for (Entry& earlier : std::span(entries_.data(), &entry)) {
-        if (earlier.stage != Stage::queued || request.repeated || !presses_only_stops(request) ||
-            presses_only_stops(*earlier.request) || is_repeat(*earlier.request, ledger))
-          continue;
-        earlier.stage = Stage::waiting;
-        earlier.refusal = Outcome::overtaken;
-      }
-      if (!request.repeated) mark_displaced_presses(image, request, others_are_held);
-      has_pressed |= !request.repeated;
-      entry.is_pressing = true;
-    }
     if (request.reset && devices != nullptr) devices->reset(image, *request.reset);
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
     }
-    // Any change of the count makes every copy save this scan at once. A write that has no effect
-    // adds a whole turn of the ring, so that it brings no id nearer to being forgotten.
     if (request.repeated || request.force_refused) {
-      image.set(ledger.write_count, ledger.write_count + ledger.writes.size());
-      continue;
+      join_presses(request, ledger);
+      save_at_once(image);
+    } else {
+      applied_[applied++] = make(request, image, now);
     }
-    image.set(ledger.write_count, ledger.write_count + 1);
-    image.set(ledger.writes[ledger.write_count % ledger.writes.size()], entry_for(request, ledger));
-    // Of two starts at once, the second finds the program running, and must leave it alone.
-    const bool is_idle =
-        request.command == RunCommand::start && (ledger.stopped & kStoppedByOperator) == 0;
-    const ByteView patches = is_idle ? ByteView() : ByteView(request.bytes);
-    // A stop that finds the machine running is no idle button.
-    if (request.panel && request.panel->idle)
-      request.panel->idle = wire::change_nothing(patches, image.program());
-    wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
-    applied_[applied++] = patches;
-    has_pressed |= request.change && st::Presses::any_in(image.program());
-    obey(request, image);
   }
-  if (has_pressed) applied_[applied++] = begin(presses, image);
   return {applied_.data(), applied};
 }
 
-ByteView Clients::begin(const st::Presses& presses, Image& image) {
-  presses.put(image.program());
-  wire::Writer writer(press_patches_);
-  for (const Region place : st::Presses::kPlaces) {
-    image.mark(place);
-    const wire::Patch patch{.offset = place.offset,
-                            .bytes = image.program().subspan(place.offset, place.size)};
-    writer(patch);
-  }
-  return writer.written();
+std::span<const ByteView> Clients::apply_presses(Image& image, const st::Program& program,
+                                                 std::span<const ByteView> writes) {
+  const ByteView patches = show_presses(image, program, press_patches_);
+  if (patches.empty()) return writes;
+  applied_[writes.size()] = patches;
+  return {applied_.data(), writes.size() + 1};
 }
 
-void Clients::follow_presses(Image& image, bool ran) {
-  const st::Presses presses(image.program());
+void Clients::follow_presses(Image& image, Cycle cycle, bool ran) {
+  const Ledger& ledger = image.ledger();
   for (Entry& entry : entries()) {
     if (!entry.is_pressing) continue;
-    const Request& request = *entry.request;
-    const bool goes_on = ran && presses.has(request.presses.front());
-    entry.is_pressing = goes_on && presses.is_held();
-    // A stop stays until the program runs, but no deploy or start carries it, so it is not
-    // confirmed.
-    const bool is_missed = request.repeated
-                               ? !entry.is_pressing && !was_seen(request, image.ledger())
-                               : !goes_on && !presses_only_stops(request);
-    if (!ran || is_missed) entry.refusal = Outcome::press_cut_short;
+    const PressFate fate = fate_of(*entry.request, ledger);
+    entry.is_pressing = ran && fate == PressFate::under_way;
+    if (entry.is_pressing) continue;
+    // Only a stop is still under way in a halt. A primary of 0.8.0 would not keep it for good.
+    if (fate == PressFate::cut_short ||
+        (fate == PressFate::under_way && ledger.level < Level::k0_9)) {
+      entry.refusal = Outcome::press_cut_short;
+    } else if (entry.stage == Stage::in_scan) {
+      // What the tasks have made of the press must be on the disks too.
+      entry.cycle = cycle;
+      save_at_once(image);
+    }
   }
 }
 
-void Clients::obey(const Request& request, Image& image) const {
+void Clients::obey(const Request& request, bool stops, Image& image) const {
   const Ledger& ledger = image.ledger();
   // A stop that a takeover has undone gets another mark when it is repeated.
   const std::uint32_t mark = stop_mark_from(request.id ^ began_.time_since_epoch().count());
-  if (request.panel)
-    note_panel(*request.panel, mark, panels_.may_undo_another(*request.panel), image);
+  if (request.panel) note_panel(*request.panel, mark, image);
+  if (stops || request.command == RunCommand::stop) image.set(ledger.stop_mark, mark);
   if (request.command == RunCommand::none) return;
   if (request.command == RunCommand::run) return image.set(ledger.fault_kind, st::FaultKind::none);
-  const bool stops = request.command == RunCommand::stop;
-  if (stops) image.set(ledger.stop_mark, mark);
-  image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedByOperator, stops));
+  image.set(ledger.stopped,
+            with_flag(ledger.stopped, kStoppedByOperator, request.command == RunCommand::stop));
 }
 
 void Clients::joined(ScanId scan, Instant next_due) {
@@ -460,6 +373,7 @@ void Clients::joined(ScanId scan, Instant next_due) {
     }
     if (entry.stage != Stage::waiting) continue;
     entry.stage = Stage::in_scan;
+    entry.cycle = scan.cycle;
     entry.request->scan = scan;
     if (entry.request->sampling) entry.request->sampling->next_due = next_due;
   }
@@ -495,11 +409,11 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
 
 void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
-    if (entry.stage != Stage::secure || entry.request->scan.cycle > cycle) return std::nullopt;
+    if (entry.stage != Stage::secure || entry.cycle > cycle) return std::nullopt;
     if (copies < needed && writes_values(*entry.request) && !(entry.is_alone && copies == 1))
       return std::nullopt;
     entry.request->copies = copies;
-    entry.request->lacks_receipt = entry.request->scan.cycle > known;
+    entry.request->lacks_receipt = entry.cycle > known;
     return Outcome::done;
   });
 }
@@ -524,8 +438,7 @@ bool Clients::want_secure_scan() const {
 Cycle Clients::last_write_by(Cycle cycle) const {
   Cycle last = 0;
   for (const Entry& entry : entries()) {
-    if (entry.stage == Stage::secure && entry.request->scan.cycle <= cycle)
-      last = std::max(last, entry.request->scan.cycle);
+    if (entry.stage == Stage::secure && entry.cycle <= cycle) last = std::max(last, entry.cycle);
   }
   return last;
 }

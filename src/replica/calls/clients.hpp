@@ -1,8 +1,9 @@
 #pragma once
 
-#include "replica/calls/panel_writes.hpp"
+#include "replica/calls/button_views.hpp"
 #include "replica/calls/request.hpp"
 #include "replica/calls/run_steering.hpp"
+#include "replica/calls/value_writes.hpp"
 #include "replica/state/image.hpp"
 
 namespace vplc::replica {
@@ -14,9 +15,9 @@ struct Copy;
 /// secure: it cannot be lost, and shows that the primary was current after the request came.
 class Clients {
  public:
-  /// Of a primary that `began` then, and whose forerunners took panels' writes until `written`.
+  /// Of a primary that `began` then, and whose forerunners took writes until `written`.
   explicit Clients(Instant began = Instant::min(), Instant written = Instant::min())
-      : began_(began), order_(began), panels_(written) {}
+      : began_(began), order_(began), values_(written) {}
   Clients(const Clients&) = delete;
   Clients& operator=(const Clients&) = delete;
   /// Tells whoever still waits to ask elsewhere.
@@ -37,9 +38,9 @@ class Clients {
   /// Sends waiting resets to their segments, and keeps each out of the scans until its couplers are
   /// released or half of its time is over. Must follow `hold_changes`.
   void pass_on_resets(Copy& copy, Instant now);
-  /// Keeps out of the next scan the presses that must wait for earlier ones, and the forces and
-  /// changes of program that would cut a press short. Must follow `hold_changes`.
-  void wait_for_presses(Image& image);
+  /// Keeps a change of program out of the next scan if that has a button pressed, since a task that
+  /// has seen it might see it again. Must follow `hold_changes`.
+  void hold_changes_for_presses(const Ledger& ledger);
   /// Keeps out of the next scan those that may queue, and that it has no room for.
   void queue_surplus();
   /// Makes the first waiting change of program that fits the settled image, and turns away the
@@ -49,8 +50,11 @@ class Clients {
   /// of st/task_runs.hpp, in a scan that has no time for slices.
   std::span<const ByteView> apply_writes(Image& image, const Devices* devices, Instant now,
                                          std::optional<std::uint32_t> late_mark = {});
-  /// The image holds a new scan, which `ran` the program or did not.
-  void follow_presses(Image& image, bool ran);
+  /// Adds the patches by which the next scan of `program` has its presses, and returns them all.
+  std::span<const ByteView> apply_presses(Image& image, const st::Program& program,
+                                          std::span<const ByteView> writes);
+  /// The image holds the new scan of that `cycle`, which `ran` the program or did not.
+  void follow_presses(Image& image, Cycle cycle, bool ran);
   /// Every waiting request has joined `scan`.
   void joined(ScanId scan, Instant next_due);
   /// The image holds a secure scan.
@@ -87,18 +91,19 @@ class Clients {
     bool is_alone = false;
     /// Some task has yet to see its press.
     bool is_pressing = false;
+    /// The disks must reach this: the scan that it entered, or the last of its press.
+    Cycle cycle = 0;
   };
 
   [[nodiscard]] std::span<Entry> entries() { return {entries_.data(), count_}; }
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
-  /// Whether a panel's write is refused for another connection's.
-  bool gives_way(Request& request, Image& image, Instant now);
-  [[nodiscard]] bool has_held_change() const;
-  /// Puts them into the image, and gives the patches that do the same.
-  ByteView begin(const st::Presses& presses, Image& image);
-  void obey(const Request& request, Image& image) const;
+  /// Why a write that is no repeat does not enter this scan, if it does not.
+  std::optional<Outcome> judge(Request& request, Image& image, Instant now, bool winds_down);
+  /// Makes a write that has been judged, and gives the patches that it has applied.
+  ByteView make(Request& request, Image& image, Instant now);
+  void obey(const Request& request, bool stops, Image& image) const;
 
   Instant began_;
   std::size_t count_ = 0;
@@ -106,10 +111,10 @@ class Clients {
   std::array<ByteView, kMostWaiting + kRoomForStops + 2> applied_{};
   /// Gives one of those, in a scan that steers the tasks' runs.
   RunSteering runs_;
-  /// The last of those, in a scan in which presses begin.
-  std::array<std::uint8_t, st::kLineBytes> press_patches_{};
+  /// The last of those, in a scan that has presses.
+  ViewPatches press_patches_{};
   WriteOrder order_;
-  PanelWrites panels_;
+  ValueWrites values_;
 };
 
 }  // namespace vplc::replica

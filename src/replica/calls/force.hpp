@@ -25,6 +25,10 @@ struct Force {
   [[nodiscard]] bool has_place_of(const Force& other) const {
     return offset == other.offset && size == other.size && mask == other.mask;
   }
+  /// Whether it holds any of those `bits` of the byte at `place`.
+  [[nodiscard]] bool holds(std::uint32_t place, std::uint8_t bits) const {
+    return place - offset < size && (mask & bits) != 0;
+  }
   bool operator==(const Force&) const = default;
 };
 

@@ -4,6 +4,7 @@
 
 #include "replica/calls/force.hpp"
 #include "replica/calls/stop_order.hpp"
+#include "replica/calls/watched_values.hpp"
 #include "replica/calls/write_order.hpp"
 #include "replica/devices/record.hpp"
 #include "replica/edition.hpp"
@@ -50,6 +51,8 @@ enum class Outcome : std::uint8_t {
   step_active,
   /// Only one disk could have had the write, since there is no standby. Nothing was done.
   no_standby,
+  /// It presses a button, and an earlier press is not over. Nothing was done, so repeat it soon.
+  not_yet,
   /// It presses a button, and the program does not run. Nothing was done.
   not_running,
   /// It presses a button that is forced. Nothing was done.
@@ -110,6 +113,18 @@ struct Sampling {
   Instant next_due;
 };
 
+/// What a write of values means to the machine, whichever way it has come. See stop_order.hpp.
+struct Intent {
+  bool stops = false;
+  bool starts = false;
+  /// It has nothing but stops and releases of buttons.
+  bool only_stops = false;
+  /// Those of the program that it is for. May be null.
+  std::shared_ptr<const WatchedValues> watched;
+  /// In order, the indexes of those to which it gives their stop value, other than by a press.
+  std::vector<std::uint32_t> stop_values;
+};
+
 class Request {
  public:
   enum class Kind : std::uint8_t {
@@ -139,7 +154,7 @@ class Request {
 
   /// Read: the part of the program's image to copy into `bytes`, which must be that large.
   Region region;
-  /// Read: further parts, copied after it in turn. A `panel`'s write: its values' other addresses.
+  /// Read: further parts, copied after it in turn.
   std::vector<Region> more_regions;
   std::optional<Sampling> sampling;
   /// Write: a run of wire::Patch.
@@ -160,15 +175,15 @@ class Request {
   /// Result: it has had to wait for that.
   bool has_met_a_run = false;
   RunCommand command = RunCommand::none;
-  /// Of a `command` that starts: the Ledger::stop_mark that its sender saw.
+  Intent intent;
+  /// Of a start: the Ledger::stop_mark that its sender saw.
   std::optional<std::uint32_t> stop_mark;
   /// Write: it is a panel's start or stop.
   std::optional<PanelCommand> panel;
   /// Write: it stops something, or ends a pulse, so it is made even if only one disk will have it.
   bool needs_no_standby = false;
-  /// Write: the buttons that it presses, and for how many scans. It ends only once those have run.
+  /// Write: the buttons that it presses. It ends only once the tasks have seen them.
   std::vector<st::Button> presses;
-  std::uint16_t press_scans = 0;
   /// Write: it releases locks of couplers or devices.
   std::optional<LockReset> reset;
   /// Write: what to do with `force_entry`.
@@ -235,6 +250,10 @@ class Request {
   /// Result of `restart`.
   StopDoubt doubt = StopDoubt::none;
 
+  /// It waits for no other call, and for no standby.
+  [[nodiscard]] bool is_only_stop() const {
+    return command == RunCommand::stop || intent.only_stops || (panel && panel->only_stops());
+  }
   [[nodiscard]] bool begins_stopped() const { return doubt != StopDoubt::none && !starts; }
 };
 

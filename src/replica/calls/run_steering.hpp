@@ -17,6 +17,8 @@ class RunSteering {
  public:
   /// Makes the next scan lead the tasks of the `running` edition towards the barrier.
   void await_rest(const Edition& running, Duration period);
+  /// Until the next `steer`.
+  [[nodiscard]] bool awaits_rest() const { return !tasks_.empty(); }
 
   /// Has the tasks give up their runs after a fault, wind down, or hurry in a scan that has a
   /// `late_mark`. Applies the patches and returns them. They are empty in nearly every scan, and

@@ -1,15 +1,16 @@
 // A start never undoes a stop that its sender cannot have seen. spec/stops models this.
 //
-// Each stop or fault gives the ledger a new mark, and a start counts only while the mark that it
-// names stands. A count would not do, since a takeover may undo a stop and give its number to the
-// next.
+// A stop is that of a controller, a fault, or the write of a tag's stop value by any client. Each
+// gives the ledger a new mark. A start is that of a controller, a press that is no stop, or the
+// write of any other value to such a tag. It counts only while the mark that its id names stands. A
+// count would not do, since a takeover may undo a stop and give its number to the next.
 //
 // Modbus has no room for a mark. So a panel's start counts only if its connection was opened after
 // the latest stop from the panel's address, or has itself made every such stop since. Its
-// connection must also have been heard from since the stops of other addresses, and since a
+// connection must also have been heard from since the stops of all other clients, and since a
 // restart.
 //
-// panel_writes.hpp orders the writes of one value.
+// value_writes.hpp orders the writes of one value.
 #pragma once
 
 #include <algorithm>
@@ -32,6 +33,31 @@ inline std::uint32_t stop_mark_from(std::uint64_t seed) {
 
 /// A connection ends after 2 s of silence, and TCP sends a lost request again well within this.
 inline constexpr Duration kLongestPanelDelay = std::chrono::seconds(10);
+
+/// Many clients write a value again and again. From the third write of one value in a row, with
+/// short gaps, a write only goes on with a series: it says nothing of what an operator wants.
+class WriteSeries {
+ public:
+  /// Whether a write that changes nothing would only go on with it.
+  [[nodiscard]] bool would_go_on(Instant now) const {
+    return length_ == kWritesThatCount && now <= last_ + kLongestCycle;
+  }
+  /// True if this write only goes on with it.
+  bool note(bool changes, Instant now) {
+    const bool goes_on = !changes && would_go_on(now);
+    length_ = changes || now > last_ + kLongestCycle ? 1 : std::min(length_ + 1, kWritesThatCount);
+    last_ = now;
+    return goes_on;
+  }
+
+ private:
+  static constexpr Duration kLongestCycle = std::chrono::seconds(3);
+  /// An operator may well press twice.
+  static constexpr int kWritesThatCount = 2;
+
+  int length_ = 0;
+  Instant last_ = Instant::min();
+};
 
 /// Where a panel's write comes from, and what it means. A block may both stop and start.
 struct PanelCommand {
@@ -71,11 +97,8 @@ struct PanelStop {
   /// Its PanelCommand::written.
   std::uint32_t first = 0;
   std::uint16_t count = 0;
-  /// In Ledger::panel_writes, and only read by 0.7.0: 1 if it may itself have been sent before
-  /// another connection's write to that place.
-  std::uint8_t missed = 0;
-  /// 1 if each stop of this address in that scan was PanelCommand::idle. In Ledger::panel_writes:
-  /// 1 unless it writes a setpoint.
+  std::uint8_t spare = 0;
+  /// 1 if each stop of this address in that scan was PanelCommand::idle.
   std::uint8_t idle = 0;
 
   bool operator==(const PanelStop&) const = default;

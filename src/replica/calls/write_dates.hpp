@@ -18,8 +18,14 @@ class WriteDates {
 
   /// None if it is not known.
   [[nodiscard]] ScanId of(std::uint64_t id) const;
-  /// The operator's latest stop was made no later than this, by this host's clock.
+  /// The latest stop was made no later than this, by this host's clock.
   [[nodiscard]] Instant of_stop(const Ledger& ledger) const { return stop_.of(ledger.stop_mark); }
+  /// The same for the latest that was no panel's.
+  [[nodiscard]] Instant of_other_stop(const Ledger& ledger) const {
+    const auto is_it = [&](const PanelStop& stop) { return stop.mark == ledger.stop_mark; };
+    const bool is_new = stop_.mark != ledger.stop_mark;
+    return is_new && std::ranges::none_of(ledger.panel_stops, is_it) ? kNever : other_stop_;
+  }
   /// The same for the beginning of this run.
   [[nodiscard]] Instant of_run(const Ledger& ledger) const {
     return run_.of(stop_mark_from(ledger.run_from));
@@ -33,8 +39,8 @@ class WriteDates {
     const bool is_new = of_panel_stop(ledger, place) == kNever;
     return is_new && ledger.panel_stops[place].idle == 0 ? kNever : pressed_[place];
   }
-  /// The same for the latest write by any panel.
-  [[nodiscard]] Instant of_panel_writes() const { return panel_writes_.first; }
+  /// The same for the latest write of any kind, or else for the beginning of this run.
+  [[nodiscard]] Instant of_last_write() const { return written_; }
 
  private:
   struct Date {
@@ -60,7 +66,8 @@ class WriteDates {
   Sighting stop_;
   Sighting run_;
   std::array<Sighting, kPanelStops> panel_stops_{};
-  Sighting panel_writes_{.first = Instant::min()};
+  Instant other_stop_ = Instant::min();
+  Instant written_ = Instant::min();
   std::array<Instant, kPanelStops> pressed_{};
   std::array<Date, kRememberedWrites> dates_{};
 };

@@ -96,7 +96,7 @@ Primary::Primary(Copy& copy, Turn turn)
       group_(copy, std::exchange(copy.ready_heir, 0) != 0 || turn == Turn::inherit, began_),
       recruiter_(copy, group_, turn == Turn::inherit, began_),
       succession_(copy, group_, recruiter_, began_),
-      clients_(began_, copy_.image.write_dates().of_panel_writes()) {
+      clients_(began_, copy_.image.write_dates().of_last_write()) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
     first_scan_by_ = began_ + kFirstStandbyWait;
     // So that a standby which has any scan can take over.

@@ -1,7 +1,7 @@
 #include "replica/roles/scan.hpp"
 
 #include "replica/calls/force_table.hpp"
-#include "replica/calls/press_marks.hpp"
+#include "replica/calls/pressing.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/exchange/exchange.hpp"
 #include "replica/io/axis_breaks.hpp"
@@ -29,10 +29,12 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   breaks.begin();
   CouplerSet removed = 0;
   std::optional<std::uint32_t> widened_from;
+  const bool may_press = !clients.empty() || may_have_presses(image);
+  if (may_press) take_up_presses(image);
   if (!clients.empty()) {
     const Context& context = copy.context;
     const Edition& before = context.edition_of(ledger);
-    clients.wait_for_presses(image);
+    clients.hold_changes_for_presses(ledger);
     clients.queue_surplus();
     clients.change_program(image, context.editions);
     const Edition& after = context.edition_of(ledger);
@@ -81,6 +83,10 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (orders.hurries && !ledger.halted()) [[unlikely]]
     late_mark = st::late_mark_of(*edition.program);
   input.writes = clients.apply_writes(image, devices, input.began, late_mark);
+  if (may_press) {
+    input.writes =
+        clients.apply_presses(image, *copy.context.edition_of(ledger).program, input.writes);
+  }
   if (exchange != nullptr) exchange->take(image, input);
   if (was_lost(copy.context.timing, input)) [[unlikely]]
     breaks.halt_all(image);
@@ -226,8 +232,8 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
   if (!input.ran && st::pass_over_scan(image.program())) image.mark({0, st::kLineBytes});
-  if (st::Presses::any_in(image.program())) mark_ended_presses(image, input.ran);
-  if (!clients.empty()) clients.follow_presses(image, input.ran);
+  if (st::Presses::any_in(image.program())) advance_presses(image, program, input.ran);
+  if (!clients.empty()) clients.follow_presses(image, input.scan.cycle, input.ran);
   if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);
   if (input.ran && st::has_run_flag(image.program(), st::kOverran)) [[unlikely]] {
     context.activity.overran_at = now;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "replica/calls/anchor.hpp"
+#include "replica/calls/pressing.hpp"
 #include "replica/calls/stop_order.hpp"
 #include "replica/roles/pace.hpp"
 #include "replica/start/evidence.hpp"
@@ -702,6 +703,7 @@ std::optional<Launch> Starter::launch() {
               .lost_scans = saved.unrun != 0 ? saved.lost_scans : 0};
     ledger.obeyed = saved.obeyed;
     ledger.given_up = saved.given_up;
+    restore_presses(saved, edition.id, ledger);
     if (!has_lost_scans) ledger.device_permit = saved.device_permit;
     // The forces are gone, and one may have held a motor off.
     if (is_unattended && saved.force_count != 0) ledger.stopped |= kStoppedByOperator;

@@ -5,6 +5,7 @@
 #include "replica/platform.hpp"
 #include "replica/state/given_up.hpp"
 #include "replica/state/holds.hpp"
+#include "replica/state/press_list.hpp"
 #include "replica/state/roster.hpp"
 
 namespace vplc::replica {
@@ -67,12 +68,11 @@ struct Ledger {
   std::uint64_t birth = 0;
   /// The newest revision of the plant whose program this state has run. 0 if not known.
   std::uint32_t revision = 0;
-  /// Changes with each operator's stop and each run. See calls/stop_order.hpp.
+  /// Changes with each stop, of the controller or by a stop value, and each run. See
+  /// calls/stop_order.hpp.
   std::uint32_t stop_mark = 0;
   PanelStops panel_stops{};
-  /// The latest write of any kind from each panel. It tells a new primary when the last was made.
-  /// Here `seen_by` is the host that it came through.
-  PanelStops panel_writes{};
+  PressList presses;
   /// That of the run.
   wire::Pedigree pedigree;
   /// Only of a controller that drives its devices itself.

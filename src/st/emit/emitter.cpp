@@ -26,7 +26,8 @@ EmittedProgram Emitter::emit() {
   // The spare room lets a pointer to a long string type read a short string at the very end.
   const std::uint32_t end = routine_.frame_end + (follows_pointers_ ? kSmallBytes : 0);
   const std::uint32_t size = align_up(end, kLineBytes);
-  if (size + task_bytes_ > kMaxImageBytes) {
+  const Region views{size + task_bytes_, last_view_ * kLineBytes};
+  if (views.end() > kMaxImageBytes) {
     fail(module_.scan.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
   emit_entry();
@@ -49,6 +50,10 @@ EmittedProgram Emitter::emit() {
   if (uses_codesys_pc_) header += embedded::codesys_pc_h;
   if (reads_words_) header += embedded::words_h;
   if (!wire_lists_.empty()) header += embedded::wires_h;
+  if (views.size != 0) {
+    header += fmt::format("#define VIEWS_AT {}\n#define VIEWS_MARK {:d}\n{}", views.offset,
+                          options_.mark_writes, embedded::views_h);
+  }
   if (!sliced_.empty()) {
     header += slices_header();
     drop_unused_functions();
@@ -56,8 +61,9 @@ EmittedProgram Emitter::emit() {
   for (auto& [task, offset] : records_) offset += size;
   CProgram code{header + declarations_, divide_into_units(functions_), has_diagrams_};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code), size + task_bytes_,       std::move(sites_), std::move(causes_),
-          reads_calendar_, std::move(stack_frames_), std::move(lent_),  std::move(records_)};
+  return {std::move(code),    views.end(),         std::move(sites_),
+          std::move(causes_), reads_calendar_,     std::move(stack_frames_),
+          std::move(lent_),   std::move(records_), views};
 }
 
 void Emitter::find_starting() {

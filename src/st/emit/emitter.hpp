@@ -30,6 +30,8 @@ struct EmittedProgram {
   std::map<const Variable*, std::uint32_t> lent;
   /// Each task that runs in slices, with the offset of its TaskRecord.
   std::vector<std::pair<const LongTask*, std::uint32_t>> task_records;
+  /// See task_views.hpp.
+  Region views;
 };
 
 class Emitter {
@@ -343,6 +345,7 @@ class Emitter {
   /// Their part of the image follows the scratch space, and these offsets count from there.
   std::vector<std::pair<const LongTask*, std::uint32_t>> records_;
   std::uint32_t task_bytes_ = 0;
+  std::uint32_t last_view_ = 0;
 
   // Of the POU being written.
   const Pou* pou_ = nullptr;

@@ -57,6 +57,7 @@ bool BitsInReach::has(std::uint64_t bit) const {
 
 void BitsInReach::visit(const Expression& value) {
   follows_pointers_ |= value.op == Op::dereference || value.dispatch != nullptr;
+  uses_pointers_ |= follows_pointers_ || (value.type != nullptr && value.type->is(Kind::pointer));
   if (const std::optional<BitRange> range = bits_of(value, plan_)) {
     ranges_.insert(*range);
   } else {

@@ -10,12 +10,14 @@ using BitRange = std::pair<std::uint64_t, std::uint64_t>;
 /// Nothing unless the place is the same in every scan and for every instance.
 std::optional<BitRange> bits_of(const Expression& place, const ImagePlan& plan);
 
-/// May have more than the code uses, but never less, unless a pointer leaves its variable.
+/// May have more than the code uses, but never less, unless it `uses_pointers`.
 class BitsInReach {
  public:
   BitsInReach(const Module& module, const ImagePlan& plan, const Expression& call);
 
   [[nodiscard]] bool has(std::uint64_t bit) const;
+  /// It may then use more than `ranges`: a member of an instance, or what lies beside a target.
+  [[nodiscard]] bool uses_pointers() const { return uses_pointers_; }
   [[nodiscard]] const auto& ranges() const { return ranges_; }
 
  private:
@@ -27,6 +29,7 @@ class BitsInReach {
   std::set<const Pou*> visited_;
   std::set<BitRange> ranges_;
   bool follows_pointers_ = false;
+  bool uses_pointers_ = false;
 };
 
 /// That bit of %I, and its copies in wired members and Logix tags.

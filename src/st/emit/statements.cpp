@@ -1,4 +1,5 @@
 #include "st/emit/emitter.hpp"
+#include "st/emit/task_views.hpp"
 
 namespace vplc::st {
 namespace {
@@ -116,7 +117,11 @@ void Emitter::statements(std::span<const Statement> list) {
       code_ += code;
       routine_.work = outer;
     } else {
+      const std::uint32_t view = view_of(item.task, module_, options_);
+      last_view_ = std::max(last_view_, view);
+      if (view != 0) line("SWAP_VIEW({});", view);
       sliced_.contains(item.task) ? take_turn(item) : statement(item);
+      if (view != 0) line("SWAP_VIEW({});", view);
     }
     line("}}");
     frame_top_ = frame_top;

@@ -46,25 +46,50 @@ Statement step(const Variable* count, std::string_view sign, Integer by) {
   return assign(*count, convert(binary(of(count), sign, number("USINT", by)), *count->type));
 }
 
-/// Null unless the statement runs a program in a slow task.
-const Expression* slow_call(const Statement& statement) {
-  if (statement.branches.empty() || !statement.branches[0].condition) return nullptr;
+/// The interval in scans, if the statement runs a program in a task that has one of over a scan. 1
+/// for a continuous task. Otherwise 0.
+std::int64_t interval_of(const Statement& statement) {
+  if (const LongTask* const task = statement.task) {
+    const bool has_only_event = task->trigger == LongTask::Trigger::event && task->every == 1;
+    return has_only_event ? 0 : static_cast<std::int64_t>(task->every);
+  }
+  // Earlier rules than those of 0.8 have no LongTask.
+  if (statement.branches.empty() || !statement.branches[0].condition) return 0;
   const Expression& due = *statement.branches[0].condition;
-  const bool is_slow = due.name.starts_with("DUE") && due.operands[0].value.integer > 1;
-  return is_slow ? statement.branches[0].body[0].operands.data() : nullptr;
+  const Integer scans = due.name.starts_with("DUE") ? due.operands[0].value.integer : 0;
+  return scans > 1 ? static_cast<std::int64_t>(scans) : 0;
+}
+
+bool has_trigger(const Statement& statement, LongTask::Trigger trigger) {
+  return statement.task != nullptr && statement.task->trigger == trigger;
+}
+
+/// Whether the code may have the address of an input.
+bool points_at_inputs(const Module& module, const BitsInReach& reach, const ImagePlan& plan) {
+  const auto has_any = [&](const auto& variables) {
+    return std::ranges::any_of(variables, [&](const Variable& each) {
+      return each.address_taken && each.storage == Storage::located &&
+             each.location.area == Area::input &&
+             reach.has(bits_of(of(&each), plan).value_or(BitRange()).first);
+    });
+  };
+  return has_any(module.globals) || has_any(module.start.direct_variables) ||
+         std::ranges::any_of(module.pous, [&](const Pou& pou) {
+           return has_any(pou.variables) || has_any(pou.direct_variables);
+         });
 }
 
 class Planner {
  public:
-  explicit Planner(Module& module) : module_(module), plan_(plan_image(module)) {}
+  Planner(Module& module, Level rules, Diagnostics& diagnostics)
+      : module_(module), plan_(plan_image(module)), rules_(rules), diagnostics_(diagnostics) {}
 
   ImagePlan run(std::span<const InputEvents> events) {
     Block& body = module_.scan.body;
     std::map<std::size_t, std::vector<View>> views;
     for (std::size_t at = 0; at < body.size() && !events.empty(); ++at) {
-      const Expression* const call = slow_call(body[at]);
-      if (call == nullptr) continue;
-      if (std::vector<View> own = declare(*call, events, body[at].task != nullptr); !own.empty())
+      if (interval_of(body[at]) == 0) continue;
+      if (std::vector<View> own = declare(body[at], events); !own.empty())
         views[at] = std::move(own);
     }
     if (views.empty()) return plan_;
@@ -83,14 +108,26 @@ class Planner {
   }
 
  private:
-  std::vector<View> declare(const Expression& call, std::span<const InputEvents> events,
-                            bool is_long) {
+  std::vector<View> declare(const Statement& program, std::span<const InputEvents> events) {
+    const Expression& call = program.branches[0].body[0].operands[0];
     const Variable& instance = *call.operands[0].variable;
     const BitsInReach reach(module_, plan_, call);
+    const bool is_long = program.task != nullptr;
+    const bool is_plain = !is_long || has_trigger(program, LongTask::Trigger::interval);
+    // From the address of one input, a pointer may get to any other.
+    const bool reads_all = reach.uses_pointers() && points_at_inputs(module_, reach, plan_);
     std::vector<View> views;
     const auto add = [&](const InputEvents& coupler, std::uint32_t bit, bool is_latched) {
       const auto is_read = [&](std::uint64_t place) { return reach.has(place); };
-      if (std::ranges::none_of(places_of_input(module_, plan_, bit), is_read)) return;
+      const std::vector<std::uint64_t> places = places_of_input(module_, plan_, bit);
+      const bool is_named = std::ranges::any_of(places, is_read);
+      if (!is_named && (!reads_all || places.empty())) return;
+      if (!is_plain || !is_named) {
+        if (rules_ < Level::k0_9) return;
+        diagnostics_.note_new_rule(Level::k0_9, instance.position,
+                                   "this program now sees each latched pulse and trip, and no "
+                                   "longer only those of the scans in which its runs begin");
+      }
       // An online change carries them by these names.
       const auto hidden = [&](std::string_view role, std::string_view type) {
         const std::string name = fmt::format("{}_IX{}_{}", role, bit / 8, bit % 8);
@@ -172,27 +209,28 @@ class Planner {
 
   Module& module_;
   ImagePlan plan_;
+  Level rules_;
+  Diagnostics& diagnostics_;
 };
 
 }  // namespace
 
-ImagePlan plan_with_task_inputs(Module& module, std::span<const InputEvents> events) {
-  return Planner(module).run(events);
+ImagePlan plan_with_task_inputs(Module& module, const CompileOptions& options,
+                                Diagnostics& diagnostics) {
+  return Planner(module, options.dialect.rules, diagnostics).run(options.input_events);
 }
 
 std::vector<SlowTask> list_slow_tasks(const Module& module, const ImagePlan& plan) {
   std::vector<SlowTask> tasks;
   for (const Statement& statement : module.scan.body) {
-    const bool is_continuous =
-        statement.task != nullptr && statement.task->trigger == LongTask::Trigger::continuous;
-    if (slow_call(statement) == nullptr && !is_continuous) continue;
-    const Branch& task = statement.branches[0];
-    const auto scans = static_cast<std::int64_t>(task.condition.value().operands[0].value.integer);
+    const std::int64_t scans = interval_of(statement);
+    if (scans == 0) continue;
     // The statements that show it its inputs may stand around the call.
-    for (const Statement& each : task.body) {
-      if (!each.operands.empty() && each.operands[0].callee != nullptr)
-        tasks.push_back(
-            {scans, BitsInReach(module, plan, each.operands[0]).ranges(), statement.task});
+    for (const Statement& each : statement.branches[0].body) {
+      if (each.operands.empty() || each.operands[0].callee == nullptr) continue;
+      const BitsInReach reach(module, plan, each.operands[0]);
+      tasks.push_back({scans, reach.ranges(), statement.task,
+                       has_trigger(statement, LongTask::Trigger::event), reach.uses_pointers()});
     }
   }
   return tasks;

@@ -4,17 +4,25 @@
 #pragma once
 
 #include "st/emit/image_plan.hpp"
+#include "st/program.hpp"
 
 namespace vplc::st {
 
+class Diagnostics;
+
 /// Adds those variables and statements to a checked module. Throws CompileError.
-ImagePlan plan_with_task_inputs(Module& module, std::span<const InputEvents> events);
+ImagePlan plan_with_task_inputs(Module& module, const CompileOptions& options,
+                                Diagnostics& diagnostics);
 
 struct SlowTask {
   std::int64_t scans = 0;
   /// The bits of the image that its program may use.
   std::set<std::pair<std::uint64_t, std::uint64_t>> ranges;
   const LongTask* long_task = nullptr;
+  /// It has a SINGLE besides its interval.
+  bool has_event = false;
+  /// See BitsInReach.
+  bool uses_pointers = false;
 };
 
 /// The module must still have its bodies.

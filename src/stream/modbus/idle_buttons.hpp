@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "base/time.hpp"
+#include "replica/calls/stop_order.hpp"
 
 namespace vplc::stream {
 
@@ -13,22 +13,12 @@ class IdleButtons {
  public:
   /// Notes a write to that coil or register. True if it is a stop that only goes on with a series.
   bool note(std::uint32_t place, bool stops, Instant now) {
-    Series& series = series_[place];
-    const int before = stops && now - series.last <= kLongestCycle ? series.stops : 0;
-    series = {stops ? std::min(before + 1, kStopsThatCount) : 0, now};
-    return before == kStopsThatCount;
+    if (!stops) series_.erase(place);
+    return stops && series_[place].note(false, now);
   }
 
  private:
-  static constexpr Duration kLongestCycle = std::chrono::seconds(3);
-  /// An operator may well press twice.
-  static constexpr int kStopsThatCount = 2;
-
-  struct Series {
-    int stops = 0;
-    Instant last;
-  };
-  std::map<std::uint32_t, Series> series_;
+  std::map<std::uint32_t, replica::WriteSeries> series_;
 };
 
 }  // namespace vplc::stream

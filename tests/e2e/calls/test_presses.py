@@ -1,6 +1,8 @@
 """Momentary tags, through the API and from a panel."""
 
 import csv
+import json
+import pathlib
 import select
 import struct
 
@@ -36,6 +38,13 @@ tag = "line.Halt"
 writable = true
 momentary = true
 stop_value = true
+"""
+SETPOINT = """[[expose]]
+tag = "line.Speed"
+register = 0
+as = "INT"
+writable = true
+stop_value = "none"
 """
 PRESS = struct.pack(">HHHBBHH", 1, 0, 6, 1, 5, 0, 0xFF00)
 
@@ -83,7 +92,7 @@ class PressesTest(OrderCase):
         self.assertIn("takes no press", self.press("Start", statuses=(1,)).stderr)
         self.wait_for(lambda: "takes no press" in self.run_vplc("events", self.plant).stdout,
                       "the event")
-        self.assertIn("keeps this stop", self.press("Halt", statuses=(1,)).stderr)
+        self.press("Halt")
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.value("Run") == "FALSE", "the stop")
         self.assertEqual([self.value("Presses"), self.value("Halt")], ["1", "FALSE"])
@@ -100,24 +109,68 @@ class PressesTest(OrderCase):
                 self.rewrite_plant(text.replace("line.Halt", f"line.{tag}"))
                 self.assertIn(cause, self.run_vplc("check", self.plant, statuses=(2,)).stderr)
 
-    def test_a_stop_that_a_deploy_can_lose_is_not_confirmed_and_leaves_nothing_on(self):
-        self.up()
+    def test_a_stop_outlasts_a_deploy_and_a_restart_though_the_button_was_released(self):
+        up = self.up()
         self.press("Start")
         self.run_vplc("stop", self.plant, "line")
-        answer = self.call(self.link("host1"), "PUT", "tags/Halt", "TRUE")
-        self.assertEqual((answer["result"], answer.get("unseen")), ("unknown", True))
+        self.press("Halt")
+        self.run_vplc("write", self.plant, "line", "Halt", "FALSE")
         (self.folder / "line.st").write_text(
             PROGRAM.replace("Speed : INT;", "Speed : INT; Ran : BOOL;")
+            .replace("RETAIN Start,", "RETAIN Added, Start,")
             .replace("Total := Presses;", "Total := Presses; Ran := TRUE;"))
         self.run_vplc("deploy", self.plant)
+        self.assertEqual(self.interrupt(up), 0)
+        self.start("up", self.plant)
+        self.wait_for_state("stopped")
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
-        self.assertEqual(self.value("Halt"), "FALSE")
-        repeat = self.try_vplc("write", self.plant, "line", "Halt", "TRUE", "--id", answer["id"])
-        self.assertEqual((repeat.returncode, self.value("Run")), (1, "TRUE"))
-        self.assertIn("press again with a new id", repeat.stderr)
+        self.assertEqual([self.value("Run"), self.value("Halt")], ["FALSE", "FALSE"])
+
+    def test_neither_a_released_force_nor_a_restore_leaves_a_button_on(self):
+        self.up()
+        self.make("PUT", "forces/Start", "TRUE")
+        self.run_vplc("backup", self.plant, "line", self.folder / "saved")
+        self.make("DELETE", "forces/Start")
+        self.assertEqual(self.value("Start"), "FALSE")
+        self.make("PUT", "retained", (self.folder / "saved").read_text())
+        self.assertEqual(self.value("Start"), "FALSE")
+
+    def test_a_start_that_a_frozen_host_holds_does_not_follow_a_later_stop(self):
+        self.up()
+        relay, other = self.others()
+        stat = pathlib.Path(f"/proc/{self.pid_of(relay)}/stat")
+        thaw, link = self.freeze(relay), self.link(relay)
+        self.wait_for(lambda: ") T " in stat.read_text(), "the freeze")
+        self.send(link, "PUT", "tags/Start", "TRUE")
+        self.make("PUT", "tags/Halt", "TRUE", host=other)
+        thaw()
+        answer = json.load(link.getresponse())
+        self.assertEqual((answer["result"], self.value("Presses")), ("refused", "0"))
+        self.assertIn("A LATER STOP", answer["message"])
+
+    def test_a_panels_late_write_undoes_no_write_by_the_api(self):
+        self.rewrite_plant(self.plant.read_text() + SETPOINT)
+        self.up()
+        # To its host, a request on a connection that has had no answer may be of any age.
+        late = self.panel("host1", "101")
+        self.make("PUT", "tags/Speed", "80")
+        self.assertFalse(self.is_made(late, struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 0, 50)))
+        self.assertEqual(self.value("Speed"), "80")
+
+    def test_a_force_that_was_given_up_during_a_press_does_not_follow_a_release(self):
+        (self.folder / "line.st").write_text(PROGRAM.replace("T#200ms", "T#1s"))
+        self.up()
+        press, force = self.link("host1"), self.link("host1")
+        self.send(press, "PUT", "tags", "Speed\t7\nStart\tTRUE\n")
+        self.wait_for(lambda: self.value("Speed") == "7", "the press")
+        self.send(force, "PUT", "forces/Motor", "TRUE")
+        select.select([force.sock], [], [], 0.2)
+        force.close()
+        self.make("DELETE", "forces")
+        press.getresponse()
         self.press("Halt")
-        self.assertEqual(self.value("Run"), "FALSE")
+        self.assertFalse(self.call(self.link("host1"), "GET", "forces").get("tags"))
 
     def test_a_panels_press_that_is_seen_but_cut_short_is_not_refused(self):
         (self.folder / "line.st").write_text(PROGRAM.replace("T#200ms", "T#1s"))

@@ -175,7 +175,7 @@ paths:
                     items:
                       type: object
                       required: [controller, tag, writable]
-                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}}
+                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}, stop_value: {type: integer}}
         default: *failure
   /v1/changes:
     parameters:
@@ -244,6 +244,11 @@ paths:
     get:
       operationId: id
       summary: Gives the `id` for one change of this controller
+      parameters:
+        - name: Vplc-Waited
+          in: header
+          description: For how many ms the change has waited in the client. A start is refused if a stop has been made in that time
+          schema: {type: integer}
       responses: *reply
   /v1/controllers/{controller}/tags:
     parameters: *on_controller
@@ -660,6 +665,7 @@ components:
         clock: {type: integer, description: Used between hosts}
         ticket: {type: integer, description: Used between hosts}
         passed: {type: boolean, description: Used between hosts}
+        marked_for: {type: integer, description: Used between hosts}
         stopped_for: {type: integer, description: "With an id: the stop or fault that it may end is at least so many nanoseconds old"}
     Tag:
       type: object

@@ -1,0 +1,101 @@
+#include "replica/calls/value_writes.hpp"
+
+namespace vplc::replica {
+namespace {
+
+bool changes(const wire::Patch& patch, ByteView image) {
+  for (std::size_t at = 0; at < patch.bytes.size(); ++at) {
+    if (((image[patch.offset + at] ^ patch.bytes[at]) & patch.mask) != 0) return true;
+  }
+  return false;
+}
+
+bool is_stop_value(const Request& request, std::uint32_t index) {
+  return std::ranges::binary_search(request.intent.stop_values, index);
+}
+
+}  // namespace
+
+void ValueWrites::History::note(std::uint32_t connection, bool changes, Instant now) {
+  if (!series.note(changes, now)) renewed = now;
+  if (connection != writer) written_by_other = written;
+  writer = connection;
+  written = now;
+}
+
+ValueWrites::ValueWrites(Instant until)
+    : of_any_{.written = until, .written_by_other = until, .renewed = until} {}
+
+void ValueWrites::watch(const std::shared_ptr<const WatchedValues>& values) {
+  if (values == values_) return;
+  if (values_ == nullptr || *values != *values_) histories_.assign(values->size(), of_any_);
+  values_ = values;
+}
+
+void ValueWrites::forget_places() {
+  values_ = nullptr;
+}
+
+bool ValueWrites::may_undo_another(const PanelCommand& panel, ByteView patches) const {
+  // The kernel may date a connection's opening late by a tick.
+  constexpr Duration kTick = std::chrono::milliseconds(10);
+  const Instant sent_after = panel.heard > panel.opened ? panel.heard : panel.opened - kTick;
+  const bool is_repeat = std::ranges::any_of(refusals_, [&](const Refusal& refusal) {
+    return refusal.is_of(panel) && refusal.time <= panel.heard &&
+           refusal.time > panel.arrived - kLongestPanelDelay;
+  });
+  const auto is_later = [&](const History& history) {
+    const Instant others =
+        history.writer == panel.connection ? history.written_by_other : history.written;
+    return (is_repeat ? std::min(others, history.renewed) : others) >= sent_after;
+  };
+  if (values_ == nullptr) return is_later(of_any_);
+  bool any = false;
+  for_each_written(*values_, patches, [&](std::uint32_t index, const wire::Patch& /*part*/) {
+    any = any || is_later(histories_[index]);
+  });
+  return any;
+}
+
+void ValueWrites::note_refused(const PanelCommand& panel, Instant now) {
+  const auto rank = [&](const Refusal& each) { return std::pair(!each.is_of(panel), each.time); };
+  *std::ranges::min_element(refusals_, {}, rank) = {panel.connection, panel.written, now};
+}
+
+bool ValueWrites::has_only_idle_stops(const Request& request, ByteView image, Instant now) const {
+  if (values_ == nullptr || request.intent.stop_values.empty()) return false;
+  // Only a panel's own host sees all that its connection sends.
+  bool is_idle = !request.panel || request.panel->idle;
+  for_each_written(*values_, request.bytes, [&](std::uint32_t index, const wire::Patch& part) {
+    if (!is_stop_value(request, index)) return;
+    is_idle = is_idle && !changes(part, image) &&
+              (request.panel || histories_[index].stops.would_go_on(now));
+  });
+  return is_idle;
+}
+
+void ValueWrites::note_made(const Request& request, ByteView image, Instant now) {
+  const std::uint32_t writer = request.panel ? request.panel->connection : 0;
+  for (Refusal& refusal : std::span(refusals_).first(request.panel ? refusals_.size() : 0)) {
+    if (refusal.is_of(*request.panel)) refusal = {};
+  }
+  if (values_ == nullptr) {
+    if (!request.bytes.empty() && !request.is_only_stop())
+      of_any_.note(writer, !wire::change_nothing(request.bytes, image), now);
+    return;
+  }
+  for_each_written(*values_, request.bytes, [&](std::uint32_t index, const wire::Patch& part) {
+    History& history = histories_[index];
+    const bool is_change = changes(part, image);
+    // A start that may be older than a stop is refused by stop_order.hpp.
+    if (is_stop_value(request, index)) {
+      if (!request.panel) history.stops.note(is_change, now);
+      return;
+    }
+    history.stops = {};
+    history.note(writer, is_change || !request.presses.empty(), now);
+    of_any_.note(writer, true, now);
+  });
+}
+
+}  // namespace vplc::replica

@@ -1,0 +1,94 @@
+#include "replica/calls/value_writes.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vplc::replica {
+namespace {
+
+using namespace std::chrono_literals;
+
+Instant at(Duration time) {
+  return Instant(1h) + time;
+}
+
+struct Write : Request {
+  /// Connection 0 is a client that is no panel.
+  Write(std::uint32_t connection, Duration heard, std::uint32_t offset = 0,
+        std::uint8_t value = 0) {
+    wire::append_patch(bytes, {.offset = offset, .bytes = {&value, 1}});
+    if (connection == 0) return;
+    panel = {.connection = connection,
+             .sets = true,
+             .heard = at(heard),
+             .arrived = at(heard + 1s),
+             .written = {offset, 1}};
+  }
+  void finish(Outcome /*outcome*/) noexcept override {}
+};
+
+class Values : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kCount = 200;
+
+  Values() {
+    WatchedValues all;
+    for (std::uint32_t place = 0; place < kCount; ++place) all.push_back({{place, 1}});
+    writes_.watch(std::make_shared<WatchedValues>(all));
+  }
+  void make(const Write& write, Duration time) { writes_.note_made(write, image_, at(time)); }
+  [[nodiscard]] bool refuses(const Write& write) const {
+    return writes_.may_undo_another(write.panel.value_or(PanelCommand()), write.bytes);
+  }
+
+  ValueWrites writes_{Instant::min()};
+  const Bytes image_ = Bytes(kCount + 1);
+};
+
+TEST_F(Values, APanelGivesWayToAnyOtherClientsWriteSinceItsLastAnswer) {
+  for (const std::uint32_t other : {0, 1}) {
+    make({other, 0s, other}, 2s);
+    EXPECT_TRUE(refuses({2, 1s, other}));
+    EXPECT_FALSE(refuses({2, 3s, other}));
+  }
+  EXPECT_FALSE(refuses({2, 1s, 2}));
+  EXPECT_FALSE(refuses({1, 1s, 1}));
+}
+
+TEST_F(Values, ARepeatGivesWayToAllButACycle) {
+  make({1, 0s, 0, 80}, 0s);
+  writes_.note_refused(Write(2, 0s).panel.value_or(PanelCommand()), at(500ms));
+  make({1, 0s}, 1500ms);
+  EXPECT_TRUE(refuses({2, 1s})) << "an operator has entered the value once more";
+  make({1, 0s}, 3s);
+  EXPECT_FALSE(refuses({2, 2s}));
+  EXPECT_TRUE(refuses({3, 2s})) << "it is no repeat";
+  Write late(2, 2s);
+  late.panel = {.connection = 2, .heard = at(2s), .arrived = at(1min), .written = {0, 1}};
+  EXPECT_TRUE(refuses(late));
+  make({1, 0s, 0, 81}, 3s);
+  EXPECT_TRUE(refuses({2, 2s}));
+}
+
+TEST_F(Values, NoneIsForgottenAndPanelsWithTheirOwnValuesRefuseNoOther) {
+  for (std::uint32_t place = 0; place < kCount; ++place) {
+    EXPECT_FALSE(refuses({1 + place % 40, 0s, place}));
+    make({1 + place % 40, 0s, place, 1}, 1s + place * 1ms);
+  }
+  for (std::uint32_t place = 0; place < kCount; ++place) {
+    EXPECT_FALSE(refuses({1 + place % 40, 0s, place})) << place;
+    EXPECT_TRUE(refuses({99, 0s, place})) << place;
+  }
+}
+
+TEST_F(Values, AfterAChangeOfProgramTheLastWriteCountsForEveryValue) {
+  make({1, 0s, 7}, 2s);
+  make({0, 0s, kCount}, 4s);
+  writes_.forget_places();
+  writes_.watch(std::make_shared<WatchedValues>(1, WatchedValue{{0, 1}}));
+  EXPECT_TRUE(refuses({2, 1s}));
+  EXPECT_FALSE(refuses({2, 3s}));
+  EXPECT_FALSE(refuses({1, 1s}));
+}
+
+}  // namespace
+}  // namespace vplc::replica
