@@ -16,7 +16,7 @@ A setpoint is taken only if the axis can still stop from it within its limits. B
 A move or a stop counts its own ramp, a gear that of its master's move, and a cam the furthest of its points. If such an axis must brake, and its own ramp is too gentle, it brakes just as hard as it must to end at the limit. Its order would have needed at least that.
 
 What it does not see: a curve that overshoots its table's points is caught only at the limit, and stops there within a scan. A gear whose master slows down harder than the slave's `Deceleration`, by no move of its own, may now stop near a limit where it did not.
-A table that is changed in use is still caught only by `MaxVelocity`.
+A table that is changed in use is caught by `MaxVelocity`, or with none by a sum of the points that the slave is between. A test of every step against the velocities was not built, since a short stroke within one scan looks the same.
 
 **Cost.** An axis with limits works out one or two ways of braking in each scan. Others pay a few comparisons.
 
@@ -31,7 +31,7 @@ A table that is changed in use is still caught only by `MaxVelocity`.
 
 The library of 0.8 has no such member. There the host changes the axis's `Addresses`, so the error reads `mcErrorSettings`.
 
-A coupler that is silent within its watchdog and comes back with the same life is no break. Counting that would have unhomed drives after 20 ms of lost packets, whatever the description allows. So with a long watchdog, only `MaxLag` limits the step after such a silence.
+A coupler that is silent within its watchdog and comes back with the same life has lost no counts, so its axis stays homed. But once it has left the roster it gets no setpoints. So a drive that is moving then gets a quick stop, unless it has a `MaxLag`, and an encoder's way in that time is no travel. Devices that a controller drives itself are in no roster, and only their `watchdog` and `MaxLag` bound such a step.
 
 ## Two libraries
 

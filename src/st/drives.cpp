@@ -116,7 +116,7 @@ std::vector<WiredAxis> wired_axes(const Program& program) {
                     of("StatusWord"),
                     of("IoStatus"),
                     {at("Addresses").value(), at("IsHeard").value(), at("AbsoluteEncoder").value(),
-                     at("IsInterrupted")},
+                     at("IsInterrupted"), at("IsCutOff")},
                     link_state_of(program, axis, *position)});
   }
   return axes;

@@ -26,12 +26,13 @@ struct WiredAxis {
   std::optional<std::uint32_t> control_word;
   std::optional<std::uint32_t> status_word;
   std::optional<std::uint32_t> io_status;
-  /// Where members of the axis lie in the image. The library of 0.8 has no IsInterrupted.
+  /// Where members of the axis lie in the image. The library of 0.8 lacks the last two.
   struct Members {
     std::uint32_t addresses = 0;
     std::uint32_t is_heard = 0;
     std::uint32_t absolute_encoder = 0;
     std::optional<std::uint32_t> is_interrupted;
+    std::optional<std::uint32_t> is_cut_off;
   } members;
   /// If its position comes by a link that the program does not wait for, the place of that link's
   /// InletState.

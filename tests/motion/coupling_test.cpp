@@ -146,6 +146,21 @@ TEST_F(Coupling, ATableThatIsSpoiltStopsTheSlaveWithNoJump) {
   EXPECT_EQ(rig_["OfX.Select.Error"], 1);
 }
 
+TEST_F(Coupling, WithNoMaxVelocityOnlyAChangeOfTheTableAheadOfTheSlaveIsFollowed) {
+  rig_.execute("OfX.Select");
+  rig_.execute("OfX.Cam");
+  rig_.execute("OfM.Turn", "Velocity=100");
+  rig_.scan(250);
+  rig_.set("OfX.Table.", "Points[3].Slave=60");
+  rig_.scan(400);
+  EXPECT_EQ(rig_.get("X.", "State"), "mcSynchronizedMotion");
+  const double position = rig_["X.SetPosition"];
+  rig_.set("OfX.Table.", "Points[3].Slave=90");
+  rig_.scan(50);
+  EXPECT_EQ(rig_.get("X.", "ErrorID SetVelocity"), "mcErrorSetpointJump 0.0");
+  EXPECT_NEAR(rig_["X.SetPosition"], position, 1);
+}
+
 TEST_F(Coupling, ASlaveBrakesWhenItsMasterLosesPower) {
   rig_.execute("OfX.Gear");
   rig_.execute("OfM.Turn", "Velocity=100");

@@ -145,6 +145,30 @@ TEST(Encoder, ALateSampleDoesNotStopItsSlaveButTooMuchSpeedDoes) {
   EXPECT_EQ(run({150, 150, 150, 150, 150}), "mcErrorSetpointJump");
 }
 
+TEST(Encoder, ItsSlaveDoesNotFollowTheWayThatItWentWhileCutOff) {
+  for (const auto& [position, state] :
+       {std::pair(0, "mcSynchronizedMotion"), {90, "mcErrorStop"}}) {
+    Rig rig(with_encoder("CountsPerUnit := 1.0"), {8});
+    rig.until("X.Powered");
+    rig.execute("Gear");
+    rig.set("E.", "IsCutOff=1");
+    rig.scan();
+    report(rig, 0, position);
+    rig.scan();
+    EXPECT_EQ(rig.get("X.", "State SetPosition"), std::string(state) + " 0.0");
+  }
+}
+
+TEST(Feedback, AMovingDriveThatIsCutOffGetsAQuickStopInPlaceOfAStep) {
+  Rig rig;
+  for (const char* state : {"mcStandstill 15", "mcErrorStop 2"}) {
+    rig.set("D.", "IsCutOff=1");
+    rig.scan();
+    EXPECT_EQ(rig.get("D.", "State Drive.ControlWord"), state);
+    rig.execute("OfD.Turn", "Velocity=100 Acceleration=5000 Deceleration=5000");
+  }
+}
+
 TEST(Encoder, AnAbsoluteOneKeepsItsAngleThroughARestartAfterItsCountHasWrapped) {
   const auto program = with_encoder("Modulo := 1310720.0, AbsoluteEncoder := TRUE");
   Rig rig(program, {8});

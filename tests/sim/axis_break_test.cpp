@@ -111,6 +111,17 @@ TEST_P(AxisBreak, ReachesOnlyTheAxisOfACouplerThatADeployExchanges) {
   EXPECT_EQ(intact(), 0b011U);
 }
 
+TEST(AxisCutOff, IsOnlyThatOfACouplerWhichGetsNoOutputs) {
+  Scenario plant(kShape, setup_for(kNewestLevel));
+  plant.world.excuse_deadlines();
+  plant.machine().set_power(2, false);
+  plant.world.run_for(60ms);
+  EXPECT_EQ(read_tag(plant.world, 0, "A.WasCutOff"), 0U);
+  EXPECT_EQ(read_tag(plant.world, 0, "B.WasCutOff"), 1U);
+  plant.machine().set_power(2, true);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 INSTANTIATE_TEST_SUITE_P(Rules, AxisBreak, testing::Values(Level::k0_8, Level::k0_9));
 
 }  // namespace

@@ -87,6 +87,18 @@ TEST(VendorLibraries, ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed) {
   EXPECT_THAT(compile_text(copying("MEMCPY(ADR(b), ADR(a), SIZEOF(a));"))->warnings(), IsEmpty());
 }
 
+TEST(ConstantInOut, TakesATextOfAnyLength) {
+  Machine machine(
+      "FUNCTION Inner : INT VAR_IN_OUT CONSTANT Text : STRING; END_VAR Inner := LEN(Text); "
+      "END_FUNCTION FUNCTION Size : INT VAR_IN_OUT CONSTANT Text : STRING; END_VAR "
+      "Size := Inner(Text); END_FUNCTION " +
+      program_of("a, b, c : INT; Short : STRING := 'abc'; Long : STRING[200];",
+                 fmt::format("Long := '{}'; a := Size('{}'); b := Size(Short); c := Size(Long);",
+                             std::string(150, 'x'), std::string(100, 'x'))));
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("a b c"), "100 3 150");
+}
+
 TEST(VendorLibraries, LeaveInstancesOfTheirNamesAlone) {
   Machine machine(
       "FUNCTION_BLOCK B VAR n : INT; END_VAR n := n + 1; END_FUNCTION_BLOCK "

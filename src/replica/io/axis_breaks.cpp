@@ -36,12 +36,15 @@ void AxisBreaks::halt_all(Image& image) {
     put(image, {st::kHaltMarkAt, st::kAxesHalted, {&st::kAxesHalted, 1}});
 }
 
-void AxisBreaks::tell(std::span<const st::WiredAxis> axes, const Context& context, Image& image) {
-  const bool has_news = (exchanged | rebooted_) != 0;
+void AxisBreaks::tell(const Edition& edition, const Context& context, Image& image) {
+  // Devices that the controller drives itself are in no roster.
+  const CouplerSet cut_off =
+      context.devices == nullptr ? edition.couplers & ~image.roster().members() : CouplerSet();
+  const bool has_news = (exchanged | rebooted_ | cut_off) != 0;
   if (!has_news && context.exchange == nullptr) [[likely]]
     return;
   const ByteView state = image.program();
-  for (const st::WiredAxis& axis : axes) {
+  for (const st::WiredAxis& axis : *edition.axes) {
     const auto& at = axis.members;
     const bool is_unlinked =
         axis.link_state &&
@@ -50,6 +53,8 @@ void AxisBreaks::tell(std::span<const st::WiredAxis> axes, const Context& contex
         has_news && state[at.is_heard] != 0 && gives_position(rebooted_, axis, context);
     if (has_news && gives_position(exchanged, axis, context))
       put_for_axis(image, at.addresses, kNoAddresses);
+    if (has_news && at.is_cut_off && gives_position(cut_off, axis, context))
+      put_for_axis(image, *at.is_cut_off, kTrue);
     if (!is_unlinked && !has_rebooted) continue;
     if (at.is_interrupted) {
       put_for_axis(image, *at.is_interrupted, kTrue);

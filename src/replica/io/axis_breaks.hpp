@@ -3,6 +3,7 @@
 //  - No scan has run for so long that the program's time stood still. All axes halt.
 //  - A deploy has added or removed the coupler that gives an axis its position.
 //  - That coupler has rebooted, or the link that gives the position is not valid.
+//  - That coupler has been silent so long that it gets no outputs.
 //
 // It does so by patches that join the scan's writes, so a replay makes them too.
 #pragma once
@@ -27,7 +28,7 @@ class AxisBreaks {
   void note_roster(const Roster& last, const Roster& next, const Tenure& tenure);
   void halt_all(Image& image);
   /// Call it once the image has this scan's inputs and links.
-  void tell(std::span<const st::WiredAxis> axes, const Context& context, Image& image);
+  void tell(const Edition& edition, const Context& context, Image& image);
   void add_to(std::span<const ByteView>& writes) {
     if (room_) [[unlikely]]
       writes = joined(writes);

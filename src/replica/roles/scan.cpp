@@ -90,7 +90,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (exchange != nullptr) exchange->take(image, input);
   if (was_lost(copy.context.timing, input)) [[unlikely]]
     breaks.halt_all(image);
-  if (edition.axes) breaks.tell(*edition.axes, copy.context, image);
+  if (edition.axes) breaks.tell(edition, copy.context, image);
   breaks.add_to(input.writes);
   copy.samples.note_differences(image);
   input.forces = force_bytes(ledger);

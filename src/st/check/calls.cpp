@@ -10,6 +10,7 @@
 #include "st/check/operations.hpp"
 #include "st/front/text/unsupported.hpp"
 #include "st/library/motion.hpp"
+#include "st/limits.hpp"
 
 namespace vplc::st {
 namespace {
@@ -349,6 +350,14 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
     // A literal, or a shorter string, is passed as a copy.
     Expression given = source.form == Form::string ? expression(source, &type) : place(source);
     if (is_place(given)) take_address(given);
+    // With no length of its own it takes any. So it is given room for the longest, and the program
+    // is checked again.
+    if (dialect_.rules >= Level::k0_9 && counter_needs_ != nullptr &&
+        given.type->is(Kind::string) && type.count() == kDefaultStringLength &&
+        given.type->count() > type.count()) {
+      std::uint32_t& most = counter_needs_->characters[parameter.position];
+      most = std::max<std::uint32_t>(most, given.type->count());
+    }
     if (!given.type->is(Kind::string) || given.type->element != type.element ||
         (given.is_constant() && given.type->size > type.size)) {
       fail(source.position, "'{}' needs a {}, but this is {}", parameter.name, type.name,

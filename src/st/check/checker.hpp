@@ -10,12 +10,14 @@
 
 namespace vplc::st {
 
-/// What checks have found out about a program's counters. After one that adds to it, the program
-/// must be checked again.
+/// What checks have found out about a program's counters and strings. After one that adds to it,
+/// the program must be checked again.
 struct CounterNeeds {
   CounterKinds kinds;
   /// Where a declaration names a counter that must count in a WORD.
   std::set<Position> words;
+  /// By its declaration, the characters of the longest text that a constant VAR_IN_OUT is given.
+  std::map<Position, std::uint32_t> characters;
 
   bool operator==(const CounterNeeds&) const = default;
 };

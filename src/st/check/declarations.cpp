@@ -330,7 +330,12 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
     variable.type = &resolve_pointer(declaration.type, Binding::reference);
     return;
   }
-  const Type& type = resolve_type(declaration.type);
+  const Type& declared = resolve_type(declaration.type);
+  const bool is_widened = counter_needs_ != nullptr && declared.is(Kind::string) &&
+                          counter_needs_->characters.contains(variable.position);
+  const Type& type = is_widened ? string_type(declared.element->size,
+                                              counter_needs_->characters.at(variable.position))
+                                : declared;
   if (type.is(Kind::open_array)) {
     const bool function_input =
         variable.section == Section::input && variable.storage == Storage::local;

@@ -31,6 +31,9 @@ FUNCTION_BLOCK AXIS_REF
     Addresses : ULINT;
     // The host sets this for a scan in which the position may not follow from the last one.
     IsInterrupted : BOOL;
+    // And this for each scan in which its coupler has been silent so long that it gets no outputs,
+    // though its last inputs still count.
+    IsCutOff, WasCutOff : BOOL;
     // The scans until every task has run since the start. With no power for so long, it refuses
     // each command that has stayed TRUE, however late its block is first called.
     Waits : DINT := -1;
@@ -126,7 +129,7 @@ FUNCTION_BLOCK AXIS_REF
     Counts := Counts + Moved;
     IF AbsoluteEncoder THEN Quarters := Counts / 16#40000000; END_IF;
     Seconds := MC__Seconds(LTIME() - Stamp);
-    IF NOT IsHeard OR WasHalted THEN
+    IF NOT IsHeard OR WasHalted OR (WasCutOff AND Moved <> 0 AND NOT Powered) THEN
       BreakPath();
     ELSIF Seconds > 0.0 THEN
       // Samples are not evenly spaced, so this is a mean of the last few.
@@ -271,6 +274,8 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
     Stamp := LTIME();
     IF Wiring <> MC__Wiring#mc__Virtual THEN
+      WasCutOff := IsCutOff;
+      IsCutOff := FALSE;
       Lag := TO_LREAL(SetCounts() - Counts) / Scale;
       IF Powered AND MaxLag > 0.0 AND ABS(Lag) > MaxLag THEN Lose(MC_ERROR#mcErrorLag); END_IF;
     END_IF;

@@ -15,6 +15,9 @@
       ;  // Nothing holds back braking.
     ELSIF MaxVelocity > 0.0 AND_THEN IsTooFast(Travel, V) THEN
       Inspect := MC_ERROR#mcErrorSetpointJump;
+    ELSIF Now.Kind = MC__Kind#mc__Cam AND Coupling.IsEdited AND NOT (MaxVelocity > 0.0)
+          AND_THEN NOT IsSteady(Travel, V, A) THEN
+      Inspect := MC_ERROR#mcErrorSetpointJump;
     ELSIF ((Sign > 0.0 AND NOT MayRise) OR (Sign < 0.0 AND NOT MayFall)) AND_THEN NOT IsFirmStop(V, A) THEN
       Inspect := MC_ERROR#mcErrorDirection;
     ELSIF HasLimits() THEN
@@ -29,12 +32,23 @@
     END_IF;
   END_METHOD
 
-  // After a stall, a target would step by all the way that was missed. With a MaxLag, that says how
-  // large a step the drive can take.
+  // After a stall or a silence, a target would step by all the way that was missed. With a MaxLag,
+  // that says how large a step the drive can take.
   METHOD PRIVATE IsOverdue : BOOL
     VAR_INPUT Travel : LREAL; END_VAR
     IsOverdue := Wiring >= MC__Wiring#mc__CyclicPosition AND NOT (MaxLag > 0.0)
-                 AND_THEN MC__Sign(Travel) <> 0.0 AND_THEN MC__Seconds(LTIME() - Stamp) > 5.5 * Period;
+                 AND_THEN MC__Sign(Travel) <> 0.0
+                 AND_THEN (IsCutOff OR MC__Seconds(LTIME() - Stamp) > 5.5 * Period);
+  END_METHOD
+
+  // Whether the velocities and accelerations before and after explain the way between them.
+  METHOD PRIVATE IsSteady : BOOL
+    VAR_INPUT Travel, V, A : LREAL; END_VAR
+    VAR Seconds : LREAL; END_VAR
+    Seconds := MC__Seconds(LTIME() - Stamp);
+    IsSteady := ABS(Travel - (V + SetVelocity) / 2.0 * Seconds)
+                <= (ABS(V - SetVelocity) / 2.0 + MAX(ABS(A), ABS(SetAcceleration)) * Seconds) * Seconds
+                   + MAX(PositionWindow, 1.0E-6);
   END_METHOD
 
   METHOD PRIVATE IsTooFast : BOOL

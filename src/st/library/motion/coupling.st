@@ -14,6 +14,8 @@ FUNCTION_BLOCK MC__Coupling
     Lapped : LREAL;
     // While the master has yet to reach a single cam, -1 if it is before that and 1 if beyond.
     Outside : LREAL;
+    // The program has changed the part of the table that the slave was on.
+    IsEdited : BOOL;
   END_VAR
   VAR
     // Of the master and of the cam, when they were coupled.
@@ -22,6 +24,8 @@ FUNCTION_BLOCK MC__Coupling
     Jumps : UDINT;
     Cycle : LINT;
     Segment : INT := 1;
+    // The `Digest` of the last scan, or 0.
+    LastDigest : LREAL;
   END_VAR
 
   // Gives the cam's value here.
@@ -91,13 +95,26 @@ FUNCTION_BLOCK MC__Coupling
     END_IF;
   END_METHOD
 
+  // A sum of all in the table that the slave's place depends on, in its present segment.
+  METHOD PRIVATE Digest : LREAL
+    VAR_IN_OUT Cam : MC_CAM_REF; END_VAR
+    VAR Index : INT; END_VAR
+    Digest := 1.0 + 0.37 * Cam.Points[1].Master + 0.71 * Cam.Points[Cam.Count].Master
+              + 1.3 * Cam.Points[1].Slave + 1.9 * Cam.Points[Cam.Count].Slave
+              + TO_LREAL(TO_INT(Cam.Points[Segment].Curve));
+    FOR Index := Segment TO Segment + 1 DO
+      Digest := 1.7 * Digest + 2.3 * Cam.Points[Index].Master + 3.1 * Cam.Points[Index].Slave
+                + 4.3 * Cam.Points[Index].Slope + 5.9 * Cam.Points[Index].Bend;
+    END_FOR;
+  END_METHOD
+
   // Turns the master's motion into the slave's. FALSE if the program has spoilt the table.
   METHOD PRIVATE ThroughCam : BOOL
     VAR_IN_OUT Order : MC__Order; Cam : MC_CAM_REF; END_VAR
     VAR
-      Last : INT;
+      Last, Former : INT;
       Cycles : LINT;
-      Length, Width, U, C1, C2, C3, C4, C5, Rise, Gain, Turn, Slope, Bend : LREAL;
+      Length, Sum, Width, U, C1, C2, C3, C4, C5, Rise, Gain, Turn, Slope, Bend : LREAL;
     END_VAR
     Last := Cam.Count;
     IF Last < 2 OR Last > UPPER_BOUND(Cam.Points, 1) THEN RETURN; END_IF;
@@ -129,11 +146,16 @@ FUNCTION_BLOCK MC__Coupling
     X := X + Cam.Points[1].Master;
 
     Segment := MIN(Segment, Last - 1);
+    Former := Segment;
+    Sum := Digest(Cam);
+    IsEdited := LastDigest <> 0.0 AND Sum <> LastDigest;
     IF X < Cam.Points[2].Master THEN Segment := 1; END_IF;
     WHILE Segment > 1 AND X < Cam.Points[Segment].Master DO Segment := Segment - 1; END_WHILE;
     WHILE Segment < Last - 1 AND X >= Cam.Points[Segment + 1].Master DO
       Segment := Segment + 1;
     END_WHILE;
+    IF Segment <> Former THEN Sum := Digest(Cam); END_IF;
+    LastDigest := Sum;
     Width := Cam.Points[Segment + 1].Master - Cam.Points[Segment].Master;
     IF NOT (Width > 0.0) THEN RETURN; END_IF;
 
