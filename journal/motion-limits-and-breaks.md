@@ -18,7 +18,9 @@ A move or a stop counts its own ramp, a gear that of its master's move, and a ca
 What it does not see: a curve that overshoots its table's points is caught only at the limit, and stops there within a scan. A gear whose master slows down harder than the slave's `Deceleration`, by no move of its own, may now stop near a limit where it did not.
 A table that is changed in use is caught by `MaxVelocity`, or with none by a sum of the points that the slave is between. A test of every step against the velocities was not built, since a short stroke within one scan looks the same.
 
-**Cost.** An axis with limits works out one or two ways of braking in each scan. Others pay a few comparisons.
+The random test found two faults in the first version. A slave's mean velocity over a scan kept to `MaxVelocity` while its last did not, at seed 40. And an order that had not yet given a setpoint passed the cam's acceleration on as its own, so a second order in that scan passed a limit, at seed 683.
+
+**Cost.** An axis with limits works out one or two ways of braking in each scan. `bench/st/cams.st`, which has none, took 3.82, 3.85 and 4.12 µs a scan with the old library, and 3.93, 3.91 and 3.84 with the new, on a busy machine.
 
 ## Who tells an axis of a break
 

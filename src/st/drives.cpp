@@ -124,12 +124,12 @@ std::vector<WiredAxis> wired_axes(const Program& program) {
 
 void stop_left_drives(const Program& from, const Program& to, CarryPlan& plan) {
   for (const WiredAxis& axis : wired_axes(from)) {
-    if (!axis.control_word) continue;
+    // Under the rules of 0.8, a change must do and ask what a host of 0.8.0 would.
+    if (!axis.control_word || !axis.members.is_interrupted) continue;
     const bool is_sent = *axis.control_word < to.outputs().size;
     const std::uint32_t at = to.outputs().offset + *axis.control_word;
     if (is_sent && has_variable_at(to, at)) continue;
-    // A recording of the rules of 0.8 must replay as it ran.
-    if (!is_sent || !axis.members.is_interrupted) {
+    if (!is_sent) {
       plan.warn(
           fmt::format("the drive of {} gets a control word of 0, on which it coasts: switch its "
                       "power off first",

@@ -190,8 +190,13 @@ class Line {
   void judge(const std::string& axis, const Sample& from, const Sample& to) {
     const double seconds = periods_ * kSeconds;
     const double gain = std::abs(to.velocity - from.velocity);
+    // An axis may speed up and slow down within one scan, and two gears may double that twice.
+    const double unseen = (axis == "D"   ? 4
+                           : axis == "X" ? 2
+                                         : 1) *
+                          kFirmestRamp * seconds * seconds / 4;
     EXPECT_NEAR(to.way - from.way, (from.velocity + to.velocity) / 2 * seconds,
-                gain * seconds / 2 + 0.03 * periods_ * periods_)
+                gain * seconds / 2 + unseen + 0.001)
         << "a step of " << axis;
     EXPECT_LE(std::abs(to.way - from.way), 1.05 * kMaxVelocity * seconds) << "too fast: " << axis;
     if (from.is_planned && to.is_planned) {

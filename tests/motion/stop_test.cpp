@@ -50,7 +50,8 @@ class Stop : public testing::Test {
 };
 
 TEST_F(Stop, OfASlaveDoesNotSpeedItUp) {
-  for (const char* cause : {"OfX.Stop.Execute=1", "OfX.Halt.Execute=1", "OfM.Power.Enable=0"}) {
+  for (const char* cause : {"OfX.Stop.Execute=1", "OfX.Halt.Execute=1",
+                            "OfX.Halt.Execute=1 OfX.Stop.Execute=1", "OfM.Power.Enable=0"}) {
     rig_.set("", "OfX.Stop.Execute=0 OfX.Halt.Execute=0");
     rig_.execute("OfM.Move", "Position=0 Velocity=1000");
     rig_.execute("OfX.Move", "Position=0 Velocity=1000");

@@ -1,5 +1,7 @@
 // What a whole Logix controller has besides its rungs. The expected values follow Rockwell's
 // manuals 1756-PM014 (faults), PM009 (FBD), RM003 (MSG and GSV) and RM006 (process blocks).
+#include <gtest/gtest-spi.h>
+
 #include <cmath>
 
 #include "st/carry_plan.hpp"
@@ -519,6 +521,20 @@ TEST(LogixSheets, ABlockThatADeployAddsSeesNoEdgeInItsFirstRun) {
   EXPECT_EQ(after.trace("Eye", "FALSE TRUE", "n.ACC"), "0 1");
 }
 
+TEST(KnownBugOfAddedBlocks, OneWhoseTagHasASubscriptSeesNoEdgeInItsFirstRun) {
+  Machine before(Project{tags("Eye:BOOL"), ladder({"NOP()"})}.text());
+  before.set("Eye", "TRUE");
+  before.scan();
+  Machine after(Project{
+      tags("Eye:BOOL i:DINT up:FBD_ONESHOT:2"),
+      drawn(sheet({"IRef Operand='Eye'", "Block Type='OSRI' Operand='up[i]'"}, "0>1.InputBit"))}
+                    .text());
+  plan_online_change(before.program(), after.program())
+      .apply(before.image(), after.image(), nullptr);
+  after.scan();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.get("up[0].OutputBit"), "FALSE"), "TRUE");
+}
+
 TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {
   const Project project{
       .tags = tags("Go,Done:BOOL n:DINT t:FBD_TIMER a:Pick") +
@@ -748,17 +764,21 @@ TEST(LogixParts, ACopyUsesEveryInputThatItCovers) {
   EXPECT_EQ(unwired("COP(Far[2],Own[0],n)"), "Far[2] Far[3]");
 }
 
-TEST(LogixParts, ACopyMayNotLeaveAStatedMember) {
-  const auto errors = [](const std::string& rung) {
-    return errors_of(part({tags("Weight:DINT Own:INT:4"), ladder({rung})}),
-                     {.dialect = {.wired_tags = {{"Scale:I.Low", "%IW0 : INT"},
-                                                 {"Scale:I.High", "%IW2 : INT"},
-                                                 {"Scale:I.Data[0]", "%IW4 : INT"},
-                                                 {"Scale:I.Data[1]", "%IW6 : INT"}}}});
+TEST(LogixParts, ACopyFindsStatedMembersAsTheirAddressesLie) {
+  const CompileOptions options{.dialect = {.wired_tags = {{"Scale:I.Data[0]", "%IW8 : INT"},
+                                                          {"Scale:I.Data[1]", "%IW10 : INT"},
+                                                          {"Scale:I.High", "%IW2 : INT"},
+                                                          {"Scale:I.Low", "%IW0 : INT"},
+                                                          {"Scale:I.Tare", "%IW6 : INT"}}}};
+  const auto copying = [](const std::string& rung) {
+    return part({tags("Weight,n:DINT Own:INT:4"), ladder({rung})});
   };
-  EXPECT_THAT(errors("COP(Scale:I.Low,Weight,1)"), HasSubstr("what follows this member"));
-  EXPECT_THAT(errors("COP(Scale:I.Data[0],Own[0],3)"), HasSubstr("what follows this member"));
-  EXPECT_EQ(errors("COP(Scale:I.Data[0],Weight,1)"), "");
+  Machine machine(copying("COP(Scale:I.Low,Weight,1)COP(Scale:I.Data[0],n,1)"), options);
+  machine.set("%IW0", "1");
+  EXPECT_EQ(machine.trace("%IW2", "2", "Weight"), "131073");
+  for (const char* rung :
+       {"COP(Scale:I.High,Weight,1)", "COP(Scale:I.Data[0],Own[0],3)", "COP(Scale:I.Low,Own[0],n)"})
+    EXPECT_THAT(errors_of(copying(rung), options), HasSubstr("what follows this member")) << rung;
 }
 
 TEST(LogixParts, AStatedTagMayHaveTheTypeThatAnAddOnWants) {

@@ -260,6 +260,23 @@ TEST_F(Surveys, APathThatIsNotThereIsNoBlocker) {
               ThrowsMessage<InputError>(HasSubstr("gone")));
 }
 
+TEST_F(Surveys, SuggestOnlyForTheFirstOfManyUnknownNames) {
+  std::string variables;
+  std::string body;
+  for (int at = 0; at < 3000; ++at) {
+    variables += fmt::format("Level{} : INT;\n", at);
+    body += fmt::format("Level{0} := Levl{0};\n", at);
+  }
+  save("main.st", program_of(variables, body));
+  const auto suggests = [](const Blocker& blocker) {
+    return (blocker.problem + blocker.remedy).find("did you mean") != std::string::npos;
+  };
+  EXPECT_EQ(look().blockers.size(), 3000);
+  // Each compares its name with all 3,000.
+  EXPECT_THAT(std::ranges::count_if(found_.blockers, suggests),
+              AllOf(testing::Gt(50), testing::Lt(400)));
+}
+
 TEST_F(Surveys, NoNameOfTheProgramsOwnHidesAStandIns) {
   save("lib.st",
        "{stand_in 'Lib'}\nVAR_GLOBAL CONSTANT Top : INT := 3; END_VAR VAR_GLOBAL Count : INT; "

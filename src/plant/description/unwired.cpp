@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <set>
 
 #include "plant/description/link_programs.hpp"
 #include "st/links.hpp"
@@ -106,26 +107,49 @@ std::string first_of(const std::vector<std::string>& names) {
 }
 
 /// Only `*` is special, and a name covers its parts.
-bool covers(const std::string& pattern, const std::string& name) {
-  std::string plain;
-  for (const char sign : st::upper(pattern))
-    plain += sign == '*' ? std::string{sign} : std::string{'\\', sign};
-  return std::ranges::any_of(std::array{"", "[.[]*"}, [&](const char* rest) {
-    return fnmatch((plain + rest).c_str(), st::upper(name).c_str(), 0) == 0;
-  });
-}
+class Patterns {
+ public:
+  void add(const std::string& pattern) {
+    if (pattern.find('*') == std::string::npos) return void(plain_.insert(st::upper(pattern)));
+    std::string& escaped = wild_.emplace_back();
+    for (const char sign : st::upper(pattern))
+      escaped += sign == '*' ? std::string{sign} : std::string{'\\', sign};
+  }
+
+  [[nodiscard]] bool cover(const std::string& name) const {
+    const std::string key = st::upper(name);
+    for (std::size_t end = 0; end != std::string::npos;) {
+      end = key.find_first_of(".[", end + 1);
+      const std::string whole = key.substr(0, end);
+      const auto matches = [&](const std::string& pattern) {
+        return fnmatch(pattern.c_str(), whole.c_str(), 0) == 0;
+      };
+      if (plain_.contains(whole) || std::ranges::any_of(wild_, matches)) return true;
+    }
+    return false;
+  }
+
+ private:
+  std::set<std::string> plain_;
+  std::vector<std::string> wild_;
+};
 
 bool is_linked(const st::Program& program, const std::string& name) {
   return program.links() != nullptr && st::feed_of(program, program.find_tag(name)) != nullptr;
 }
 
-bool needs_no_address(const Controller& controller, const st::Program& program,
-                      const std::string& name) {
-  const auto consents = [&](const std::string& pattern) { return covers(pattern, name); };
-  if (std::ranges::any_of(controller.unwired, consents)) return true;
+/// Gives the test of whether a variable with no address needs none.
+auto needs_no_address(const Controller& controller, const st::Program& program) {
+  Patterns unwired;
+  for (const std::string& pattern : controller.unwired) unwired.add(pattern);
+  Patterns sent;
+  for (const OutgoingLink& link : controller.links.outgoing) sent.add(link.from);
   const auto inputs = program.unwired_inputs();
-  if (std::ranges::find(inputs, name) != inputs.end()) return is_linked(program, name);
-  return std::ranges::any_of(controller.links.outgoing, consents, &OutgoingLink::from);
+  return [&program, unwired, sent,
+          inputs = std::set(inputs.begin(), inputs.end())](const std::string& name) {
+    return unwired.cover(name) ||
+           (inputs.contains(name) ? is_linked(program, name) : sent.cover(name));
+  };
 }
 
 }  // namespace
@@ -133,17 +157,14 @@ bool needs_no_address(const Controller& controller, const st::Program& program,
 std::vector<std::string> warnings_of_code(const Controller& controller,
                                           std::shared_ptr<const st::Program> program) {
   program = with_links(controller, std::move(program));
-  return st::lines_of(st::warnings_in(*program), [&](const std::string& name) {
-    return needs_no_address(controller, *program, name);
-  });
+  return st::lines_of(st::warnings_in(*program), needs_no_address(controller, *program));
 }
 
 std::string find_unaddressed(const Controller& controller, const st::Program& program) {
   if (controller.io.couplers.empty() && controller.links.outgoing.empty()) return "";
   std::vector<std::string> names;
-  for (const std::string& name : program.unwired_inputs()) {
-    if (!needs_no_address(controller, program, name)) names.push_back(name);
-  }
+  std::ranges::remove_copy_if(program.unwired_inputs(), std::back_inserter(names),
+                              needs_no_address(controller, program));
   if (names.empty()) return "";
   return fmt::format(
       "these inputs have no address, so they would keep their saved values for good: {}. Give each "

@@ -426,9 +426,12 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
     if (key.starts_with("__") && is_unsupported(key)) fail_unsupported(position, key);
     if (gaps_) gaps_->stop_if_inherited(function.text);
     if (diagnostics_.has_refused()) fail_unknown("function", function.text, position, {});
-    std::vector<std::string> names = standard_function_names();
-    for (const Pou& pou : module_.pous) names.push_back(pou.name);
-    if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
+    const std::vector<std::string> names = suggestions_.names([&] {
+      std::vector<std::string> all = standard_function_names();
+      for (const Pou& pou : module_.pous) all.push_back(pou.name);
+      if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(all));
+      return all;
+    });
     if (find_variable(key) != nullptr)
       fail(position, "'{}' is a variable, and cannot be called", function.text);
     fail_unknown("function", function.text, position, names);

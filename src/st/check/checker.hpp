@@ -6,6 +6,7 @@
 #include "st/check/module.hpp"
 #include "st/library/blocks.hpp"
 #include "st/program.hpp"
+#include "st/syntax/suggestion_budget.hpp"
 #include "st/syntax/tool.hpp"
 
 namespace vplc::st {
@@ -385,6 +386,7 @@ class Checker {
   std::shared_ptr<GapFinder> gaps_;
   Dialect dialect_;
   Duration period_{};
+  SuggestionBudget suggestions_;
   TextUses text_uses_;
   bool keeps_every_eno_ = false;
   /// Set while the value is a client's, and not the program's own.

@@ -400,9 +400,12 @@ Expression Checker::name(const syntax::Expression& source, const Type* hint) {
   if (diagnostics_.has_refused()) throw CompileError{};
   refuse_shared_global({source.text, source.position});
   if (gaps_) gaps_->stop_if_inherited(source.text);
-  std::vector<std::string> names =
-      wants_enumerator ? enumerator_names(*hint) : module_.globals.names();
-  if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
+  const std::vector<std::string> names = suggestions_.names([&] {
+    std::vector<std::string> all =
+        wants_enumerator ? enumerator_names(*hint) : module_.globals.names();
+    if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(all));
+    return all;
+  });
   if (gaps_) fail_unknown("name", source.text, source.position, names);
   fail(source.position, "unknown name '{}'{}", source.text, suggestion(source.text, names));
 }

@@ -79,7 +79,7 @@ const Variable* Checker::find_qualified(const syntax::Expression& source) {
   if (global != list->second.end()) return &complete(*global->second);
   if (namesake != definitions_.end()) return nullptr;
   fail(source.position, "{} has no global '{}'{}", owner.text, source.text,
-       suggestion(source.text, module_.globals.names()));
+       suggestion(source.text, suggestions_.names([&] { return module_.globals.names(); })));
 }
 
 Expression Checker::program_instance(Definition& program, Position position) {

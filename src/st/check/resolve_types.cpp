@@ -99,8 +99,11 @@ const Type& Checker::find_type(syntax::Name name) {
     if (key.find('.') != std::string::npos && !gaps_)
       fail_unsupported(name.position, kOfUnknownLibrary);
     if (is_motion_name(key) && !gaps_) refuse_motion_type(name, dialect_.rules);
-    std::vector<std::string> names = elementary_names();
-    for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);
+    const std::vector<std::string> names = suggestions_.names([&] {
+      std::vector<std::string> all = elementary_names();
+      for (const auto& [other, definition] : definitions_) all.push_back(definition.type->name);
+      return all;
+    });
     const auto refuse = [&] { fail_unknown("type", name.text, name.position, names); };
     if (!gaps_) refuse();
     diagnostics_.attempt(refuse);

@@ -42,10 +42,15 @@ void touch(Lowering& at, const Value& first, const Value& target) {
   const bool is_stated =
       first.root != nullptr && first.root->is_connected && first.root->node.empty();
   if (at.project().rules < Level::k0_9 || !is_stated || !first.offset) return;
-  if (bytes && *bytes <= room_in_member(first)) return;
+  const auto holds_it = [&](const auto& run) {
+    return run.first <= *first.offset && *first.offset + *bytes <= run.second;
+  };
+  if (bytes &&
+      (*bytes <= room_in_member(first) || std::ranges::any_of(first.root->wired_runs, holds_it)))
+    return;
   refuse(at.here(),
          "the export does not say what follows this member of {}; give the length as a number, "
-         "and state all that it covers as the elements of one array",
+         "and give all that it covers addresses that follow each other",
          first.root->name);
 }
 

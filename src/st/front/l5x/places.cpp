@@ -163,11 +163,14 @@ Value Operands::root(std::string_view wanted) {
            "each member that the code uses an address and a type in the controller's `tags`",
            wanted);
   }
-  std::vector<std::string> names;
-  for (const Tags* tags :
-       {&scope_.tags, scope_.instance != nullptr ? &scope_.instance->members : &scope->tags}) {
-    for (const Tag& tag : *tags) names.push_back(tag.name);
-  }
+  const std::vector<std::string> names = project_.suggestions.names([&] {
+    std::vector<std::string> all;
+    for (const Tags* tags :
+         {&scope_.tags, scope_.instance != nullptr ? &scope_.instance->members : &scope->tags}) {
+      for (const Tag& tag : *tags) all.push_back(tag.name);
+    }
+    return all;
+  });
   fail(here(), "there is no tag '{}'{}", wanted, suggestion(wanted, names));
 }
 

@@ -7,6 +7,7 @@
 #include "st/dialect.hpp"
 #include "st/front/l5x/parser.hpp"
 #include "st/front/l5x/types.hpp"
+#include "st/syntax/suggestion_budget.hpp"
 
 namespace vplc::st::logix {
 
@@ -124,6 +125,7 @@ class Project {
   std::optional<CompileError>* trial = nullptr;
   /// Whether some code has a UID or UIE, under rules that have slices.
   bool holds_tasks = false;
+  SuggestionBudget suggestions;
   /// Until `attempt` has reported something.
   bool is_sound = true;
 

@@ -4,6 +4,7 @@
 
 #include "base/number.hpp"
 #include "st/front/l5x/reach.hpp"
+#include "st/front/text/literals.hpp"
 
 namespace vplc::st::logix {
 namespace {
@@ -18,6 +19,8 @@ struct Part {
   std::string type;
   std::uint32_t count = 0;
   std::vector<Part> parts;
+  /// The first byte of its address, or of the first among its parts.
+  std::uint32_t address = UINT32_MAX;
 
   Part& part(std::string_view wanted, Position where) {
     const auto is_it = [&](const Part& each) { return upper(each.name) == upper(wanted); };
@@ -74,6 +77,29 @@ void merge(Part& into, const Part& other) {
   for (const Part& each : other.parts) merge(into.part(each.name, each.position), each);
 }
 
+void sort_by_addresses(Part& whole) {
+  for (Part& part : whole.parts) {
+    sort_by_addresses(part);
+    whole.address = std::min(whole.address, part.address);
+  }
+  std::ranges::stable_sort(whole.parts, {}, &Part::address);
+}
+
+/// Where numbers follow each other both in the tag and at their addresses.
+void find_wired_runs(const Part& whole, Tag& tag) {
+  std::uint32_t next_address = UINT32_MAX;
+  for (const Part& part : whole.parts) {
+    const Tag* const member = tag.type->members.find(part.name);
+    if (member == nullptr || member->type == nullptr || !member->type->is_number() ||
+        part.address == UINT32_MAX)
+      continue;
+    if (part.address != next_address || member->offset != tag.wired_runs.back().second)
+      tag.wired_runs.emplace_back(member->offset, member->offset);
+    tag.wired_runs.back().second += member->type->size;
+    next_address = part.address + member->type->size;
+  }
+}
+
 /// Such as Local:1:I or Drive:O1.
 bool is_of_module(const std::string& tag) {
   const std::size_t colon = tag.rfind(':');
@@ -118,19 +144,24 @@ void add_stated_tags(Project& project, const Dialect& dialect) {
       if (!part.type.empty() && !type.empty() && part.type != type)
         refuse(position, "another entry gives this the type {}", part.type);
       if (!type.empty()) part.type = type;
+      if (project.rules >= Level::k0_9 && !wiring.address.empty())
+        part.address = std::min(part.address,
+                                read_location(wiring.address, position, Addresses::bytes).offset);
     });
   }
+  for (Part& tag : all.parts) sort_by_addresses(tag);
   for (Part tag : all.parts) {
     // Tags that name one type of module have the members that any of them states.
     for (const Part& other : all.parts) {
       if (tag.type.find(':') != std::string::npos && other.type == tag.type) merge(tag, other);
     }
     project.attempt([&] {
-      project.controller.tags.add({.name = tag.name,
-                                   .type = &type_of(tag, tag.name, project.types),
-                                   .position = tag.position,
-                                   .variable = tag.name,
-                                   .is_connected = true});
+      Tag& added = project.controller.tags.add({.name = tag.name,
+                                                .type = &type_of(tag, tag.name, project.types),
+                                                .position = tag.position,
+                                                .variable = tag.name,
+                                                .is_connected = true});
+      find_wired_runs(tag, added);
     });
   }
 }

@@ -41,6 +41,8 @@ struct Tag {
   mutable std::map<std::uint32_t, std::int32_t> presets;
   /// The numbers of the bits that begin at 1, whatever was saved.
   mutable std::vector<std::uint32_t> primed_bits;
+  /// Of a module's tag that a description states, the runs of bytes that lie as their addresses do.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> wired_runs;
 
   [[nodiscard]] bool is_constant() const { return node.attribute("Constant").as_bool(); }
 };

@@ -523,7 +523,7 @@ FUNCTION_BLOCK AXIS_REF
       Factor := Share;
       IF Now.Kind = MC__Kind#mc__Move OR Now.Kind = MC__Kind#mc__Turn THEN
         IF Now.Kind = MC__Kind#mc__Move THEN Goal := WayLeft(); END_IF;
-        Plan(Path.PresentJerk());
+        Plan(FormerJerk());
       END_IF;
     END_IF;
   END_METHOD
@@ -733,14 +733,16 @@ FUNCTION_BLOCK AXIS_REF
   // The jerk at which the present acceleration was planned to end. One that comes from a master
   // keeps to none, so a new profile drops it where it would carry the axis away.
   METHOD PRIVATE FormerJerk : LREAL
-    IF Now.Kind < MC__Kind#mc__Gear THEN FormerJerk := Path.PresentJerk(); END_IF;
+    IF Now.Kind >= MC__Kind#mc__Gear THEN RETURN; END_IF;
+    // Until a profile has given a setpoint, the acceleration is still that of the motion before.
+    FormerJerk := SEL(Began = Stamp, Path.PresentJerk(), Path.FirmJerk);
   END_METHOD
 
   // Begins a profile here, on top of a motion with this velocity and acceleration.
   METHOD PRIVATE Open
     VAR_INPUT V, A : LREAL; Limits : MC__Limits; END_VAR
-    Anchor();
     Path.Open(SetVelocity - V, SetAcceleration - A, SEL(A = 0.0, 0.0, FormerJerk()), Limits);
+    Anchor();
   END_METHOD
 
   // The profile of a move to `Goal`, or of a turn at that velocity.

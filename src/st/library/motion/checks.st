@@ -119,12 +119,20 @@
     OwnLimits.Jerk := MC__Usable(Jerk, 0.0);
   END_METHOD
 
-  // The way that it takes to come to rest.
+  // The furthest that it goes as it comes to rest.
   METHOD PRIVATE Overrun : LREAL
     VAR_INPUT V, A : LREAL; Limits : MC__Limits; END_VAR
-    VAR Trial : MC__Profile; END_VAR
-    Trial.Open(V, A, FormerJerk(), Limits);
-    Overrun := Trial.RestingPlace();
+    VAR Trial : MC__Profile; Former, Firmest, Seconds : LREAL; END_VAR
+    Former := FormerJerk();
+    Firmest := MAX(Former, Limits.Jerk);
+    IF Former > 0.0 AND Limits.Jerk > 0.0 AND V * A < 0.0 AND A * A > 2.0 * Firmest * ABS(V) THEN
+      // It turns round before its deceleration can end.
+      Seconds := (ABS(A) - SQRT(A * A - 2.0 * Firmest * ABS(V))) / Firmest;
+      Overrun := Seconds * (V + Seconds * (A / 2.0 + Seconds * MC__Sign(V) * Firmest / 6.0));
+    ELSE
+      Trial.Open(V, A, Former, Limits);
+      Overrun := Trial.RestingPlace();
+    END_IF;
   END_METHOD
 
   // The axis's own ramp, or that of a firmer stop which is under way. If that would pass a limit, it

@@ -382,7 +382,7 @@ END_FUNCTION
     IF OfAccel THEN Now.Limits.Acceleration := Limits.Acceleration; END_IF;
     IF OfDecel THEN Now.Limits.Deceleration := Limits.Deceleration; END_IF;
     Goal := SEL(Kind = MC__Kind#mc__Move, Now.Target * Now.Limits.Velocity, WayLeft());
-    Plan(Path.PresentJerk());
+    Plan(FormerJerk());
   END_METHOD
 
   // Gives 1 or -1, or 0 if the master cannot be followed in this way.
