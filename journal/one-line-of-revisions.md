@@ -31,7 +31,7 @@ None of the first four was built.
 
 ## Costs
 
-- Revisions have two new keys, `rebuilt_in` and `remains`, and holdings one, `head`, of at most 1.3 KB. Release 0.8.0 skips them.
+- With etcd, hosts leave the key `has-run`. Revisions have two new keys, `rebuilt_in` and `remains`, and holdings one, `head`, of at most 1.3 KB. Release 0.8.0 skips them.
 - A deploy decodes each revision once more. Before a commit it reads up to eight earlier deploys.
 - A backup with etcd has its newest revision twice.
 - A grown plant that is recovered at a desk with no copy is refused by its hosts, where it used to start, sometimes from an old state.

@@ -1,7 +1,9 @@
 // The commands that save retained values in files, and put them back.
 #include "api/backup.hpp"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
+#include <sys/file.h>
 
 #include <atomic>
 #include <fstream>
@@ -15,6 +17,7 @@
 #include "client/limits.hpp"
 #include "deploy/archive/archive.hpp"
 #include "deploy/revision/plant_copy.hpp"
+#include "os/descriptor.hpp"
 #include "os/synced_file.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
@@ -25,6 +28,8 @@ namespace fs = std::filesystem;
 
 /// In a backup of the whole plant, it has a file for each controller.
 constexpr std::string_view kValuesFolder = "retained-values";
+/// It lies beside the draft of such a backup.
+constexpr std::string_view kDraftMark = "unfinished-backup";
 /// Each call mostly waits for a scan. A host has room for other clients beside so many.
 constexpr std::size_t kCallsForAHost = client::kMaxLocalCalls / 4;
 constexpr std::size_t kMostCallsAtOnce = 128;
@@ -138,9 +143,26 @@ void move_contents(const fs::path& draft, const fs::path& target) {
   fs::rename(draft / kValuesFolder, target / kValuesFolder);
 }
 
+/// A backup holds a lock on its draft's folder for as long as it runs. Invalid if another has it.
+os::Descriptor lock_of(const fs::path& temporary) {
+  os::Descriptor handle(open(temporary.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return flock(handle.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(handle) : os::Descriptor();
+}
+
+/// Deletes what an interrupted backup has left, if the folder has nothing else.
+void clear_away_draft(const fs::path& target) {
+  if (!is_directory(target)) return;
+  const std::vector<fs::path> all{fs::directory_iterator(target), {}};
+  if (all.size() != 1 || !all.front().filename().native().starts_with("vplc-") ||
+      !exists(all.front() / kDraftMark))
+    return;
+  if (lock_of(all.front()).get() >= 0) fs::remove_all(all.front());
+}
+
 /// It is a backup only once it is whole and on the disk, and never replaces anything.
 int back_up_all() {
   const fs::path target = fs::weakly_canonical(fs::absolute(folder) / "x").parent_path();
+  clear_away_draft(target);
   if (exists(target) && !(is_directory(target) && is_empty(target))) {
     throw InputError(folder + " exists, and is not an empty folder: choose another name");
   }
@@ -148,6 +170,8 @@ int back_up_all() {
   const fs::path place = exists(target) ? target : target.parent_path();
   fs::create_directories(place);
   const st::TemporaryFolder temporary(place);
+  const os::Descriptor lock = lock_of(temporary.path());
+  write_file(temporary.path() / kDraftMark, "");
   const fs::path draft = temporary.path() / "draft";
   fs::create_directory(draft);
   deploy::PlantCopy copy;

@@ -782,7 +782,10 @@ void Installer::record(const Submission& submission) {
 
 void Installer::keep_code() {
   const std::scoped_lock work(work_mutex_);
-  for (const std::string& id : code_in_use()) std::ignore = find_code(id);
+  for (const std::string& id : code_in_use()) {
+    std::ignore = find_code(id);
+    receiver_.sign_again(id);
+  }
 }
 
 std::set<std::string> Installer::code_in_use() const {

@@ -24,6 +24,9 @@ constexpr Duration kSilencePerByte = 32us;
 constexpr Duration kJudgeEvery = 100ms;
 /// After this long the next member is asked as well.
 constexpr Duration kHedgeDelay = 150ms;
+/// After a request has failed, members that have just elected a leader answer a read at once.
+constexpr Duration kTimeForSecondLook = 400ms;
+constexpr const char* kAnyRead = R"({"key":"AA==","count_only":true})";
 constexpr std::size_t kMaxAnswerBytes = 64U << 20;
 constexpr int kHttpOk = 200;
 constexpr int kHttpNotFound = 404;
@@ -96,7 +99,10 @@ nlohmann::json EtcdGateway::ask(std::string_view call, const nlohmann::json& req
   return nlohmann::json::parse(ask_members(call, request.dump()));
 } catch (const ArchiveDown& error) {
   // etcd drops the requests that waited for an election, just when it serves again.
-  if (std::string_view(error.what()).find("leader changed") == std::string_view::npos) throw;
+  // A write that went to a leader which has died gets no answer at all.
+  if (std::string_view(error.what()).find("leader changed") == std::string_view::npos &&
+      (members_.size() == 1 || !serves_within(kTimeForSecondLook)))
+    throw;
   return nlohmann::json::parse(ask_members(call, request.dump()));
 }
 
@@ -113,9 +119,14 @@ std::map<std::string, std::string> EtcdGateway::entries_under(const std::string&
   return entries;
 }
 
+bool EtcdGateway::serves_within(Duration time) const try {
+  return !ask_members("range", kAnyRead, Instant::clock::now() + time).empty();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 bool EtcdGateway::is_silent_for(Duration time) const try {
-  return ask_members("range", R"({"key":"AA==","count_only":true})", Instant::clock::now() + time)
-      .empty();
+  return ask_members("range", kAnyRead, Instant::clock::now() + time).empty();
 } catch (const std::runtime_error&) {
   return false;
 }

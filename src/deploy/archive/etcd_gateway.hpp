@@ -40,6 +40,7 @@ class EtcdGateway {
   [[nodiscard]] bool is_full() const;
 
  private:
+  [[nodiscard]] bool serves_within(Duration time) const;
   /// Empty if `give_up_at` comes first.
   [[nodiscard]] std::string ask_members(std::string_view call, const std::string& request,
                                         Instant give_up_at = kNever) const;

@@ -26,12 +26,6 @@ fs::path note_beside(const plant::Plant& local) {
   return local.file.parent_path() / fmt::format(".{}.base", local.file.filename().native());
 }
 
-/// Folders may share a cache.
-fs::path in_cache(const plant::Plant& local, std::string_view what) {
-  const fs::path file = fs::absolute(local.file).lexically_normal();
-  return local.cache_folder / fmt::format("{}-{:.8}", what, hex_digest(file.native()));
-}
-
 fs::path note_to_write(const plant::Plant& local) {
   const bool may_write = access(fs::absolute(local.file).parent_path().c_str(), W_OK) == 0;
   return may_write ? note_beside(local) : in_cache(local, "base");
@@ -169,6 +163,12 @@ void write_note(const fs::path& file, const Base& base) {
 }
 
 }  // namespace
+
+/// Folders may share a cache.
+fs::path in_cache(const plant::Plant& local, std::string_view what) {
+  const fs::path file = fs::absolute(local.file).lexically_normal();
+  return local.cache_folder / fmt::format("{}-{:.8}", what, hex_digest(file.native()));
+}
 
 bool has_a_base(const plant::Plant& local) {
   return exists(note_beside(local));

@@ -17,6 +17,8 @@ struct Base : Snapshot {
   bool is_lost = false;
 };
 
+/// A file in the cache that is about this folder alone.
+std::filesystem::path in_cache(const plant::Plant& local, std::string_view what);
 /// Whether the folder has ever been deployed from, pulled into, or made by a backup.
 bool has_a_base(const plant::Plant& local);
 /// Whether the folder has noted that revision, so that there is no news.

@@ -144,6 +144,7 @@ Json head_of(const Revision& revision, int format) {
             {"accepts_loss", revision.accepts_loss}};
   // Only `vplc deploy` needs it, and a release that does not know it passes over it.
   if (revision.rollback_goal != 0) head["rollback_goal"] = revision.rollback_goal;
+  if (revision.is_undo) head["is_undo"] = true;
   if (revision.release >= kFirstStatedRelease) head["release"] = revision.release;
   if (revision.losses_shown) head["losses_shown"] = grouped(*revision.losses_shown);
   if (!revision.origin.empty()) head["origin"] = revision.origin;
@@ -198,6 +199,7 @@ void read_head(const Json& json, Revision& revision) {
   json.at("time").get_to(revision.time);
   json.at("accepts_loss").get_to(revision.accepts_loss);
   revision.rollback_goal = json.value("rollback_goal", std::uint64_t{0});
+  revision.is_undo = json.value("is_undo", false);
   if (json.contains("losses_shown")) revision.losses_shown = ungrouped(json["losses_shown"]);
   for (const auto& [name, io] : json.value("former_maps", std::map<std::string, Json>()))
     revision.former_maps[name] = io_map_of(io);

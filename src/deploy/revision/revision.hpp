@@ -103,6 +103,8 @@ struct Revision {
   /// 0 unless a rollback recorded it. Then it is the revision that completes that rollback: an
   /// older one to go back to, or else its own number.
   std::uint64_t rollback_goal = 0;
+  /// That rollback undoes another. A repeat of its command must not undo it in turn.
+  bool is_undo = false;
   /// 0 unless `vplc stop` recorded it. Then it is the last before it that a deploy recorded.
   std::uint64_t repeats = 0;
   /// Its seats were worked out with no knowledge of those that the hosts had before.

@@ -72,12 +72,17 @@ Revision in_force_at(const Archive& archive, std::uint64_t number, bool* is_lowe
 
 /// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
 /// else the one before the last change.
-std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, bool undo) {
+std::uint64_t goal_of_rollback(const Past& past, const Archive& archive, const Options& options) {
+  const Revision& newest = past.newest();
+  const bool undo = options.undo;
   const std::uint64_t goal = newest.rollback_goal;
   const bool is_recorded = goal == newest.number;
-  if (goal != 0 && !(undo && is_recorded)) {
+  const bool can_be_undone = is_recorded && !newest.is_undo;
+  if (goal != 0 && !(undo && can_be_undone)) {
     fmt::print("This finishes the rollback of {} at {}{}\n", newest.user, newest.time,
-               is_recorded ? ". To undo that instead, add --undo" : "");
+               can_be_undone ? ". To undo that instead, add --undo"
+               : is_recorded ? ". To go back once more, deploy those files"
+                             : "");
     return goal;
   }
   if (undo && goal == 0)
@@ -92,6 +97,7 @@ std::uint64_t goal_of_rollback(const Archive& archive, const Revision& newest, b
   });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {
+    require_no_pending_deploy(past.local(), last.number, options.dry_run);
     if (has_same_files(last, in_force_at(archive, last.number - 1))) {
       fmt::print(stderr,
                  "vplc: revision {} only moved seats, which a rollback does not move back. To go "
@@ -229,7 +235,7 @@ Proposal::Proposal(Options given)
   if (options.rollback) {
     find_newest(true);
     find_what_runs();
-    rollback_goal = goal_of_rollback(*archive, newest, options.undo);
+    rollback_goal = goal_of_rollback(past(), *archive, options);
     wanted = rolled_back(*archive, rollback_goal, running);
     after = read_beside(local, wanted.description, plant::every_controller, wanted.rules);
     wanted = narrowed(wanted, after);
@@ -238,6 +244,7 @@ Proposal::Proposal(Options given)
     auto files = std::async(std::launch::async, from_files, std::cref(local), own.text);
     auto described = std::async(std::launch::async, [&] { return plant::Plant(local); });
     find_newest(!options.sign);
+    if (!options.dry_run) pending = std::make_unique<PendingDeploy>(local, newest.number);
     find_what_runs();
     // New programs get the rules of the plant's level, which was not known until now. A deploy
     // that only mends the revisions must not change what the programs mean.
@@ -337,6 +344,7 @@ void Proposal::plan_change() {
     change.relinked = relink(before, running, after, wanted, silent);
   }
   wanted.accepts_loss = options.accept_loss;
+  wanted.is_undo = options.undo;
   wanted.seats_unchecked = running.seats_unchecked;
   if (!rebalancing.moves.empty())
     carry_out(rebalancing.moves, change.placements, moved_.emplace(after));

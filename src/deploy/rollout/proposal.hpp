@@ -9,6 +9,7 @@
 #include "deploy/plan/preview.hpp"
 #include "deploy/plan/rebalance.hpp"
 #include "deploy/rollout/options.hpp"
+#include "deploy/rollout/pending_deploy.hpp"
 #include "deploy/rollout/recovery.hpp"
 #include "deploy/rollout/rollout.hpp"
 
@@ -40,6 +41,8 @@ struct Proposal {
   /// Only for a deploy, and only while no host answers.
   std::optional<Recovery> recovery;
   Maps places;
+  /// For a deploy of files.
+  std::unique_ptr<PendingDeploy> pending;
 
   /// By controller, those that `before` and `running` include.
   std::map<std::string, Amendment> amendments;

@@ -89,6 +89,17 @@ std::string attempt(const std::function<void()>& action) {
   }
 }
 
+/// The token may have been revoked while the revision was on its way to the archive. A revocation
+/// that this host has yet to hear of will still find the revision there, and count it as used.
+void drop_if_void(const Archive& archive, Archive& kept, std::uint64_t number) try {
+  std::ignore = archive.get(number, Share{});
+} catch (const VoidRevision&) {
+  kept.erase(number);
+  throw;
+} catch (const std::runtime_error&) {
+  // It was taken away at once, or the archive is down. The host's copy stands.
+}
+
 }  // namespace
 
 void Shipment::add(const plant::Plant& plant, const Revision& revision, Programs compiled) {
@@ -183,7 +194,7 @@ void sign_and_store(const plant::Plant& plant, Archive& archive, Archive& kept,
       archive.put_code(bound, wrap(plant, bound, offered(archive, offered_as)));
     }
     archive.sign_for(submission.token);
-    if (archive.put(revision, &kept)) return;
+    if (archive.put(revision, &kept)) return drop_if_void(archive, kept, revision.number);
   }
   throw std::runtime_error(fmt::format("revision {} is not the next one", revision.number));
 }
@@ -229,6 +240,15 @@ std::optional<std::string> CodeReceiver::find(const std::string& id) const {
   std::string parcel;
   if (!attempt([&] { parcel = fetch(id); }).empty()) archive_up_ = false;
   return take(id, parcel);
+}
+
+void CodeReceiver::sign_again(const std::string& id) const {
+  attempt([&] {
+    const std::string parcel = kept_.get_code(id);
+    if (!is_sound(signer_, id, parcel)) return;
+    if (const std::string fresh = wrap(signer_, id, packed_in(parcel)); fresh != parcel)
+      kept_.put_code(id, fresh);
+  });
 }
 
 std::optional<std::string> CodeReceiver::take(const std::string& id,

@@ -63,6 +63,8 @@ class CodeReceiver {
 
   /// As st::CodeSource. Nothing, unless the plant has signed code with that id.
   [[nodiscard]] std::optional<std::string> find(const std::string& id) const;
+  /// Signs the host's copy with the present `operate.token`, so that it outlasts trust in the last.
+  void sign_again(const std::string& id) const;
   /// The same for a parcel that has come from elsewhere, which it keeps if that is sound.
   [[nodiscard]] std::optional<std::string> take(const std::string& id,
                                                 const std::string& parcel) const;

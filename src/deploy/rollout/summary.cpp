@@ -18,9 +18,8 @@ void say_result(const Outcome& outcome, const Options& options) {
   fmt::print(stderr,
              "Revision {} is recorded, not in effect. Running controllers changed: {}\n"
              "These may go on as they were, until their hosts read it. Once the hosts are up, "
-             "run this again{}{} to confirm it:\n",
-             outcome.revision, outcome.changed, options.stopped ? " without --stopped" : "",
-             options.undo ? " with no --undo" : "");
+             "run this again{} to confirm it:\n",
+             outcome.revision, outcome.changed, options.stopped ? " without --stopped" : "");
   for (const auto& [name, reason] : outcome.unproven)
     fmt::print(stderr, "  {}: {}\n", name, reason);
 }

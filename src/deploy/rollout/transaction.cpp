@@ -278,6 +278,17 @@ class Transaction {
     }
     annotate_wanted(status);
     record_wanted();
+    try {
+      put_into_effect(status);
+    } catch (const Recorded&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      throw Unfinished(outcome_.revision, fmt::format("\n  {}", error.what())).as_own();
+    }
+  }
+
+  /// `status` is from before the record.
+  void put_into_effect(const client::PlantStatus& status) {
     if (!proposal_.places.empty() || proposal_.recovery) forget_places(local_);
     std::error_code read_only;
     if (proposal_.recovery) std::filesystem::remove(backup_copy_beside(local_.file), read_only);
@@ -471,7 +482,7 @@ class Transaction {
   /// The usual advice to roll back would undo the other deploy.
   void require_not_replaced() const try {
     if (const std::uint64_t newest = archive_.newest(); newest > outcome_.revision) {
-      throw std::runtime_error(
+      throw Recorded(
           fmt::format("revision {} is recorded, but another command has replaced it by revision "
                       "{}. See `vplc revisions`",
                       outcome_.revision, newest));
@@ -499,6 +510,7 @@ class Transaction {
     outcome_.changed = finish_own(next);
   } catch (const std::runtime_error& error) {
     require_not_replaced();
+    if (dynamic_cast<const Recorded*>(&error) == nullptr) throw;
     // A host cannot say why a change has timed out.
     const auto gains = [&](const plant::Controller& each) {
       const auto programs = proposal_.programs.find(each.name);
@@ -507,7 +519,7 @@ class Transaction {
               programs->second[1]->inputs().size > programs->second[0]->inputs().size);
     };
     if (std::ranges::none_of(proposal_.before.controllers, gains)) throw;
-    throw std::runtime_error(fmt::format(
+    throw Recorded(fmt::format(
         "{}\nA controller keeps its old program until each new coupler answers that "
         "has inputs, and neither `status_at` nor `substitute`, and each of which it is to read "
         "further inputs. See the log of its field",
@@ -560,6 +572,7 @@ Result run_deploy(const Options& options) {
   static Transaction* volatile kept_transaction = nullptr;
   kept = new Proposal(options);
   Proposal& proposal = *kept;
+  const std::unique_ptr<PendingDeploy> pending = std::move(proposal.pending);
   if (!options.rollback && !options.sign) require_nothing_undone(proposal);
   const bool changes = review(proposal);
   if (options.sign) sign_all(*proposal.archive, proposal.newest, changes, options.dry_run);

@@ -9,6 +9,11 @@
 
 namespace vplc::deploy {
 
+/// A failure whose message says that the command's revision is recorded.
+struct Recorded : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// `what` is for a revision that only comes before the command's own. `failures` are lines.
 class Unfinished : public std::runtime_error {
  public:
@@ -25,10 +30,10 @@ class Unfinished : public std::runtime_error {
             revision, failures)) {}
 
   /// For the revision that has what the command was asked for.
-  [[nodiscard]] std::runtime_error as_own() const { return as_own_; }
+  [[nodiscard]] Recorded as_own() const { return as_own_; }
 
  private:
-  std::runtime_error as_own_;
+  Recorded as_own_;
 };
 
 }  // namespace vplc::deploy
