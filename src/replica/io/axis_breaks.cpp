@@ -71,7 +71,7 @@ void AxisBreaks::put_for_axis(Image& image, std::uint32_t offset, ByteView value
 }
 
 void AxisBreaks::put(Image& image, const wire::Patch& patch) {
-  Room& room = room_ ? *room_ : room_.emplace();
+  BreakPatches& room = room_ ? *room_ : room_.emplace();
   wire::Writer writer(ByteSpan(room.bytes).subspan(room.used));
   writer(patch);
   room.used += writer.written().size();
@@ -80,8 +80,8 @@ void AxisBreaks::put(Image& image, const wire::Patch& patch) {
 }
 
 std::span<const ByteView> AxisBreaks::joined(std::span<const ByteView> writes) {
-  VPLC_INVARIANT(room_ && writes.size() < kMostWrites);
-  Room& room = *room_;
+  VPLC_INVARIANT(room_ && writes.size() < room_->writes.size());
+  BreakPatches& room = *room_;
   *std::ranges::copy(writes, room.writes.begin()).out = ByteView(room.bytes).first(room.used);
   return std::span(room.writes).first(writes.size() + 1);
 }

@@ -16,6 +16,13 @@
 
 namespace vplc::replica {
 
+/// The patches of one scan's breaks, and its list of writes with those added.
+struct BreakPatches {
+  std::array<std::uint8_t, 4096> bytes{};
+  std::size_t used = 0;
+  std::array<ByteView, 512> writes{};
+};
+
 /// Serves one scan, and must last until that has been reported.
 class AxisBreaks {
  public:
@@ -38,14 +45,6 @@ class AxisBreaks {
   CouplerSet exchanged;
 
  private:
-  static constexpr std::size_t kMostWrites = 512;
-
-  struct Room {
-    std::array<std::uint8_t, 4096> bytes{};
-    std::size_t used = 0;
-    std::array<ByteView, kMostWrites> writes{};
-  };
-
   void put(Image& image, const wire::Patch& patch);
   /// Halts all axes instead, if there is no room left.
   void put_for_axis(Image& image, std::uint32_t offset, ByteView value);
@@ -53,7 +52,7 @@ class AxisBreaks {
 
   CouplerSet rebooted_;
   /// Only a scan with a break pays for it.
-  std::optional<Room> room_;
+  std::optional<BreakPatches> room_;
 };
 
 }  // namespace vplc::replica
