@@ -19,6 +19,8 @@ In the simulator, beside runs of 3, 13 and 250 slices, the task with an interval
 
 A run that is spread over more than a second gets whole slices, since a call waits for only 10 s and a shutdown for 3 s. Shorter runs keep their size, so a backup does not lengthen the scans of most programs.
 
+**What failed.** At first a waiting backup held the tasks at rest too. Backups with no pause between them then let no long task begin at all, and any reader can ask for those. Now the scan after one at rest holds nothing, unless the run is ending.
+
 **Event tasks** could not be held, since a change would have dropped the event. Under the rules of 0.9 a hidden BOOL carries it. A second event ends the hold, so that none is merged with the first.
 
 ## Outputs
@@ -30,6 +32,19 @@ A run's outputs are merged by comparison. A number was held whole, so that two w
 | Note each assignment as it happens | Exact, but small functions and library blocks are shared with the quick tasks, whose scans would pay for it |
 | Merge all by the bit | Two writers of a speed could make a third speed |
 | **By the bit if the program may assign a part of the number** | No cost in a scan. It errs towards bits, which needs two writers of one number to do harm |
+
+## Power cuts and faults
+
+Neither can wait for the barrier.
+
+| Option | Why, or why not |
+|---|---|
+| Store only scans at rest, with the confirmed writes since | Beside a run of 16 s, a quick task's retained counts would be 16 s old. The promise is one second |
+| Undo the run's writes | Other tasks have read them, and acted on them. A Logix fault routine's writes would go too |
+| Choose a scan at rest within the 50 ms before a disk's round | It costs nothing, but covers no task of 100 ms |
+| **Save at the first scan at rest after 170 ms, and in a run only after 340 ms** | The state stays as fresh as before. In the simulator, torn states fell from 34 of 40 to none, for runs of 100 ms. It takes up to three times the syncs on a host that has such a controller |
+
+For a run of over a second that shares variables with a quick task, no stored state is both fresh and whole. A client's write is saved at once, so it stores half a run until the next save.
 
 ## What it costs
 

@@ -205,6 +205,42 @@ TEST(RunBarrier, EventTasksThatCannotBeHeldStopNoOtherTask) {
   EXPECT_LE(line.value("A.Longest"), 5);
 }
 
+TEST(RunBarrier, APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough) {
+  for (const char* task : {"INTERVAL := T#100ms", "CONTINUOUS := TRUE"}) {
+    const Programs programs = compile(
+        fmt::format("TASK T({}, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 5500);", task));
+    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+      Line line(programs, seed);
+      line.run_periods(600 + line.world.random().next() % 300);
+      const std::int32_t shipped = line.value("A.Shipped");
+      line.world.excuse_deadlines();
+      for (const std::uint32_t host : {0, 1, 2}) line.host(host).crash();
+      line.world.start_hosts();
+      line.world.run_for(3s);
+      ASSERT_TRUE(line.world.resume(0));
+      ASSERT_TRUE(line.becomes_healthy());
+      line.run_periods(100);
+      EXPECT_EQ(line.value("A.Wrong"), 0) << task << ", seed " << seed;
+      EXPECT_GE(line.value("A.Shipped"), shipped - 5);
+    }
+  }
+}
+
+TEST(RunBarrier, BackupsWithNoPauseBetweenThemStarveNoTask) {
+  const Programs programs = compile(kThreePaces);
+  Line line(programs, 1);
+  line.run_periods(400);
+  const Bytes first = line.read(true);
+  Bytes last = first;
+  while (line.value("Scans", last) < line.value("Scans", first) + 1000) last = line.read(true);
+  const auto runs_of = [&](const std::string& task) {
+    return line.value(task + ".Runs", last) - line.value(task + ".Runs", first);
+  };
+  EXPECT_GE(runs_of("A"), 150);
+  EXPECT_GE(runs_of("B"), 60);
+  EXPECT_GE(runs_of("D"), 3);
+}
+
 TEST(RunBarrier, ARunThatIsSpreadOverALongIntervalIsHurried) {
   const Programs programs = compile(kSpread);
   Line line(programs, 1);

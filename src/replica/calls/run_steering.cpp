@@ -44,7 +44,8 @@ bool has_run_to_end(Image& image) {
          st::has_run_flag(image.program(), st::kMidRun);
 }
 
-void RunSteering::await_rest(const Edition& running, Duration period) {
+void RunSteering::await_rest(const Edition& running, Duration period, bool is_ending) {
+  is_ending_ = is_ending;
   if (std::exchange(edition_, running.id) != running.id) exemption_count_ = 0;
   tasks_ = st::sliced_tasks_of(*running.program);
   longest_wait_ = static_cast<std::uint32_t>(kLongestWait / period);
@@ -52,7 +53,8 @@ void RunSteering::await_rest(const Edition& running, Duration period) {
 
 ByteView RunSteering::steer(Image& image, std::optional<std::uint32_t> late_mark) {
   const bool is_mid_run = st::has_run_flag(image.program(), st::kMidRun);
-  if (!is_mid_run && !late_mark && tasks_.empty() && exemption_count_ == 0) return {};
+  if (!is_mid_run && !late_mark && tasks_.empty() && !has_held_) return {};
+  const bool has_rested = std::exchange(has_held_, false) && !is_mid_run && !is_ending_;
   const Ledger& ledger = image.ledger();
   wire::Writer patches(patches_);
   // A run that went on after its fault would only meet that again.
@@ -61,7 +63,7 @@ ByteView RunSteering::steer(Image& image, std::optional<std::uint32_t> late_mark
   if (edition_ == ledger.edition) {
     end_exemptions(image, patches);
     // A task that is held would miss a press.
-    if (!tasks_.empty() && !ledger.halted() && !st::Presses::any_in(image.program()))
+    if (!tasks_.empty() && !has_rested && !ledger.halted() && !st::Presses::any_in(image.program()))
       wind_down(image, patches);
   } else {
     exemption_count_ = 0;
@@ -74,6 +76,7 @@ ByteView RunSteering::steer(Image& image, std::optional<std::uint32_t> late_mark
 /// Tasks are held from the slowest down: a task begins no run once each run under way is no longer
 /// than its own interval or its own run. So it waits only for tasks that are as quick as itself.
 void RunSteering::wind_down(Image& image, wire::Writer& patches) {
+  has_held_ = true;
   const std::uint64_t longest = longest_run(tasks_, image.program());
   for (const st::SlicedTask& task : tasks_.first(std::min(tasks_.size(), kMostSteered))) {
     const st::TaskRecord run = st::record_at(image.program(), task.record);

@@ -15,8 +15,9 @@ bool has_run_to_end(Image& image);
 /// client's write does, so that a replay does the same.
 class RunSteering {
  public:
-  /// Makes the next scan lead the tasks of the `running` edition towards the barrier.
-  void await_rest(const Edition& running, Duration period);
+  /// Makes the next scan lead the tasks of the `running` edition towards the barrier. Once they
+  /// are there, they stay only if the run `is_ending`, so that no stream of calls can starve them.
+  void await_rest(const Edition& running, Duration period, bool is_ending);
   /// Until the next `steer`.
   [[nodiscard]] bool awaits_rest() const { return !tasks_.empty(); }
 
@@ -44,6 +45,9 @@ class RunSteering {
   std::uint64_t edition_ = 0;
   /// A run that needs more scans than this to end is given whole slices.
   std::uint32_t longest_wait_ = 0;
+  bool is_ending_ = false;
+  /// The last scan held tasks back.
+  bool has_held_ = false;
   std::size_t exemption_count_ = 0;
   std::array<Exemption, kMostSteered> exemptions_{};
   std::array<std::uint8_t, 64 * (kMostSteered + 1)> patches_{};

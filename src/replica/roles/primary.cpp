@@ -336,9 +336,10 @@ Turn Primary::scan() {
   const std::uint32_t missed = periods_missed(copy_, began);
   const bool is_idle = !final && awaits_standby();
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
+  const bool is_ending = should_end_run(began);
   if ((!clients_.empty() && clients_.hold_for_runs(copy_.image, context.editions.newest())) ||
-      should_end_run(began)) [[unlikely]] {
-    clients_.runs().await_rest(edition, context.timing.period);
+      is_ending) [[unlikely]] {
+    clients_.runs().await_rest(edition, context.timing.period, is_ending);
   }
   if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.refuse_values(copy_.image);
   if (!clients_.empty() && context.devices == nullptr) clients_.pass_on_resets(copy_, began);

@@ -5,6 +5,7 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/start/save_times.hpp"
+#include "st/task_runs.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -13,6 +14,10 @@ constexpr Duration kSaveRetry = 5ms;
 /// Long enough for a repeated resume to find a slow disk tested.
 constexpr Duration kTestValidity = 10s;
 
+bool is_in_a_run(const Image& image) {
+  return st::has_run_flag(image.state().subspan(kLedgerBytes), st::kMidRun);
+}
+
 }  // namespace
 
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
@@ -20,7 +25,10 @@ void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
   idle_ = false;
   const bool urgent =
       image.ledger().write_count != offered_writes_ || (image.ledger().fault() && !offered_fault_);
-  if (scan != offered_.scan && (urgent || now + context_.timing.period > next_save_)) {
+  const bool is_mid_run = is_in_a_run(image);
+  has_sliced_runs_ = has_sliced_runs_ || is_mid_run;
+  const Instant due = is_mid_run ? next_save_ : next_save_at_rest_;
+  if (scan != offered_.scan && (urgent || now + context_.timing.period > due)) {
     save(image, {.scan = scan, .epoch = epoch, .urgent = urgent});
   }
 }
@@ -53,6 +61,12 @@ void Storage::retry(const Image& image) {
   retry_at_ = kNever;
   next_save_ = next_save(now, context_.services.platform.disk_phase(), context_.timing.period,
                          image.state().size(), context_.services.random);
+  next_save_at_rest_ = next_save_;
+  // A power cut should find no half run of a sliced task. So such a program is saved between runs,
+  // before the routine save is due. That save must then come soon enough to keep the state fresh.
+  if (!has_sliced_runs_) return;
+  next_save_at_rest_ = std::min(next_save_, now + kDiskBeat);
+  if (!is_in_a_run(image)) next_save_ = now + 2 * kDiskBeat;
 }
 
 Cycle Storage::writes_kept_from(const Image& image) const {
@@ -95,7 +109,7 @@ void Storage::agree_to(Epoch start, wire::Birth birth, const wire::Pedigree& ped
   is_resume ? make_current(start) : catch_up(start);
   idle_ = true;
   // The run's first scan is to be saved at once.
-  next_save_ = Instant::min();
+  next_save_ = next_save_at_rest_ = Instant::min();
 }
 
 void Storage::abandon(Epoch start) {
@@ -133,7 +147,7 @@ void Storage::adopt(const StartRecord& record, bool has_members) {
   offered_ = confirmed_ = {};
   offered_writes_ = 0;
   idle_ = false;
-  next_save_ = Instant::min();
+  next_save_ = next_save_at_rest_ = Instant::min();
   retry_at_ = kNever;
   save_start();
 }

@@ -137,6 +137,9 @@ class Storage {
   /// The first cycle that was offered with that many.
   Cycle writes_offered_in_ = 0;
   Instant next_save_ = Instant::min();
+  /// The same for a scan that leaves no sliced task in the middle of a run.
+  Instant next_save_at_rest_ = Instant::min();
+  bool has_sliced_runs_ = false;
   Instant retry_at_ = kNever;
 };
 

@@ -1,18 +1,24 @@
 """A task that runs in slices, on a running plant."""
 
+import re
+
 from plant_case import PlantCase, own_network
 
 PROGRAM = """PROGRAM Quick VAR Scans AT %QB0 : USINT; END_VAR Scans := Scans + 1; END_PROGRAM
 PROGRAM Slow
 VAR Echo AT %IB0 : USINT; Shown AT %QB1 : USINT; Rounds : DINT := 700; Runs, Torn : DINT; END_VAR
 VAR Unended : DINT; END_VAR
-VAR_TEMP I : DINT; First : USINT; END_VAR
+VAR RETAIN Stock, Shipped : DINT; END_VAR
+VAR_TEMP I, Before : DINT; First : USINT; END_VAR
 IF Unended <> 0 THEN Torn := Torn + 1; END_IF;
 Unended := 1;
 First := Echo;
+Before := Shipped;
+Stock := Stock - 1;
 FOR I := 1 TO Rounds DO Shown := Shown + 1; END_FOR;
 IF First <> Echo THEN Torn := Torn + 1; END_IF;
 Unended := 0;
+Shipped := Before + 1;
 Runs := Runs + 1;
 END_PROGRAM
 CONFIGURATION Cell
@@ -48,6 +54,37 @@ class TaskSliceTest(PlantCase):
         self.assertEqual([self.read("line", f"Lazy.{tag}") for tag in ("Added", "Torn")], [0, 0])
         self.interrupt(plant)
         self.verify(record)
+
+    def test_backups_and_restores_meet_only_whole_runs(self):
+        continuous = PROGRAM.replace("INTERVAL := T#400ms", "CONTINUOUS := TRUE")
+        (self.folder / "line.st").write_text(continuous)
+        self.up()
+        saved = self.folder / "saved.st"
+
+        def balance():
+            self.run_vplc("backup", self.plant, "line", saved)
+            return sum(map(int, re.findall(r":= (-?\d+);", saved.read_text())))
+
+        for _ in range(3):
+            self.assertEqual(balance(), 0)
+            self.pass_runs(1)
+            self.run_vplc("restore", self.plant, "line", saved)
+        self.pass_runs(2)
+        self.assertEqual(balance(), 0)
+
+        def stops_in_a_run():
+            self.run_vplc("start", self.plant, "line")
+            self.run_vplc("stop", self.plant, "line")
+            return self.read("line", "Lazy.Unended") == 1
+
+        self.pass_runs(1)
+        self.wait_for(stops_in_a_run, "a stop in the middle of a run")
+        halted = self.run_vplc("backup", self.plant, "line", self.folder / "halted.st")
+        self.assertIn("in the middle of a task's run", halted.stdout + halted.stderr)
+        self.run_vplc("restore", self.plant, "line", saved)
+        self.run_vplc("start", self.plant, "line")
+        self.pass_runs(2)
+        self.assertEqual(balance(), 0)
 
     def pass_runs(self, count):
         goal = self.read("line", "Lazy.Runs") + count

@@ -1,0 +1,10 @@
+# A fault or a power cut leaves half a sliced run in retained values (partly open)
+
+- **Ids.** H4
+- **State.** Open.
+- **Found by** a model tester of the journal's admissions.
+- **How it showed.** In the simulator, 34 of 40 power cuts beside a task of 100 ms or a continuous one left a pair of counters apart.
+- **Cause.** A routine save took whichever scan was due.
+- **Fix.** A program with sliced runs is saved at its first scan with no run under way, 170 ms after the last save. A save in the middle of a run follows only if 340 ms have passed. Then none of the 40 was torn. Such a controller is saved up to three times as often.
+- **Tests.** `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough`.
+- **Left.** A fault, a cut just after a client's write, and runs that leave no scan at rest for 170 ms. [The design](../run-barrier.md#power-cuts-and-faults) says why.
