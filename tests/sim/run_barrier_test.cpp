@@ -1,6 +1,7 @@
 // A change, a backup, a restore and a shutdown each wait for a scan with no run under way, and hold
 // up no quicker task meanwhile.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/file.hpp"
 #include "sim/scenario.hpp"
@@ -205,25 +206,37 @@ TEST(RunBarrier, EventTasksThatCannotBeHeldStopNoOtherTask) {
   EXPECT_LE(line.value("A.Longest"), 5);
 }
 
-TEST(RunBarrier, APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough) {
-  for (const char* task : {"INTERVAL := T#100ms", "CONTINUOUS := TRUE"}) {
-    const Programs programs = compile(
-        fmt::format("TASK T({}, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 5500);", task));
-    for (std::uint64_t seed = 0; seed < 20; ++seed) {
-      Line line(programs, seed);
-      line.run_periods(600 + line.world.random().next() % 300);
-      const std::int32_t shipped = line.value("A.Shipped");
-      line.world.excuse_deadlines();
-      for (const std::uint32_t host : {0, 1, 2}) line.host(host).crash();
-      line.world.start_hosts();
-      line.world.run_for(3s);
-      ASSERT_TRUE(line.world.resume(0));
-      ASSERT_TRUE(line.becomes_healthy());
-      line.run_periods(100);
-      EXPECT_EQ(line.value("A.Wrong"), 0) << task << ", seed " << seed;
-      EXPECT_GE(line.value("A.Shipped"), shipped - 5);
-    }
+/// Of 20 power cuts beside that task, those after which a run finds half of an earlier one.
+int torn_by_power_cuts(std::string_view settings, int rounds) {
+  const Programs programs = compile(fmt::format(
+      "TASK T({}, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := {});", settings, rounds));
+  int torn = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Line line(programs, seed);
+    line.run_periods(600 + line.world.random().next() % 300);
+    const std::int32_t shipped = line.value("A.Shipped");
+    line.world.excuse_deadlines();
+    for (const std::uint32_t host : {0, 1, 2}) line.host(host).crash();
+    line.world.start_hosts();
+    line.world.run_for(3s);
+    EXPECT_TRUE(line.world.resume(0));
+    EXPECT_TRUE(line.becomes_healthy());
+    line.run_periods(300);
+    torn += line.value("A.Wrong") != 0 ? 1 : 0;
+    EXPECT_GE(line.value("A.Shipped"), shipped - 5);
   }
+  return torn;
+}
+
+TEST(RunBarrier, APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough) {
+  EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#100ms", 5500), 0);
+  EXPECT_EQ(torn_by_power_cuts("CONTINUOUS := TRUE", 5500), 0);
+}
+
+// power-cut-leaves-half-a-run.md
+TEST(KnownBugRunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
+  const int torn = torn_by_power_cuts("INTERVAL := T#600ms", 32000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(torn, 0), "torn");
 }
 
 TEST(RunBarrier, BackupsWithNoPauseBetweenThemStarveNoTask) {

@@ -58,6 +58,28 @@ Region inputs_within(const std::vector<st::Tag>& tags) {
   return first < end ? Region{first, end - first} : Region{};
 }
 
+/// A force would put its own value back in the scan of the restore.
+void name_forced_values(const st::Program& program, std::span<const replica::Force> forces,
+                        Restoration& found) {
+  if (forces.empty()) return;
+  Bytes image(program.initial_image().size());
+  for (const replica::Force& force : forces) {
+    const ByteView held(reinterpret_cast<const std::uint8_t*>(&force), sizeof force);
+    replica::apply_forces(held, image, [](Region) {});
+  }
+  wire::apply_patches(found.patches, image, [](Region) {});
+  for (const replica::Force& force : forces) {
+    const auto agree = [&](std::uint8_t forced, std::uint8_t saved) {
+      return ((forced ^ saved) & force.mask) == 0;
+    };
+    if (std::ranges::equal(std::span(force.value).first(force.size),
+                           ByteView(image).subspan(force.offset, force.size), agree))
+      continue;
+    const std::string name(force.name.begin(), std::ranges::find(force.name, '\0'));
+    found.misfits.push_back(name + " is forced to another value. Release that force first");
+  }
+}
+
 }  // namespace
 
 client::Reply list_tags(SeatVisit& visit) {
@@ -159,8 +181,10 @@ client::Reply restore(SeatVisit& visit) {
                     visit.controller().name));
   }
   const auto clock = visit.new_request(Kind::read);
+  clock->forces.resize(replica::kMaxForces);
   if (client::Reply reply = visit.perform(clock); !reply.done()) return reply;
-  const Restoration found = read_backup(visit.program(), visit.call().value, clock->time);
+  Restoration found = read_backup(visit.program(), visit.call().value, clock->time);
+  name_forced_values(visit.program(), clock->forces, found);
   if (found.values == 0 || (!found.misfits.empty() && visit.call().verb == client::Verb::restore)) {
     throw InputError(found.refusal());
   }

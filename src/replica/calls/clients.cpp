@@ -301,7 +301,8 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
                                                 std::optional<std::uint32_t> late_mark) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  const bool winds_down = runs_.awaits_rest();
+  // A backup keeps no operator waiting.
+  const bool winds_down = runs_.awaits_rest() && (runs_.is_ending() || holds_a_change());
   if (const ByteView patch = runs_.steer(image, late_mark); !patch.empty())
     applied_[applied++] = patch;
   for (Entry& entry : entries()) {

@@ -20,6 +20,7 @@ class RunSteering {
   void await_rest(const Edition& running, Duration period, bool is_ending);
   /// Until the next `steer`.
   [[nodiscard]] bool awaits_rest() const { return !tasks_.empty(); }
+  [[nodiscard]] bool is_ending() const { return is_ending_; }
 
   /// Has the tasks give up their runs after a fault, wind down, or hurry in a scan that has a
   /// `late_mark`. Applies the patches and returns them. They are empty in nearly every scan, and

@@ -36,7 +36,12 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
     const Edition& before = context.edition_of(ledger);
     clients.hold_changes_for_presses(ledger);
     clients.queue_surplus();
+    // Converting large arrays is long work, which a takeover would only begin again.
+    std::optional<LongScan> long_change;
+    if (context.editions.newest().id != before.id)
+      context.services.platform.program_begins(long_change.emplace(copy, input.due, input.began));
     clients.change_program(image, context.editions);
+    if (long_change) context.services.platform.program_ended();
     const Edition& after = context.edition_of(ledger);
     if (after.inputs.size > before.inputs.size) {
       widened_from = before.inputs.size;

@@ -1,10 +1,10 @@
 // Plans the move of values from one image to another by their layouts, which layout.cpp writes.
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "st/carry_plan.hpp"
 #include "st/image/carried_wires.hpp"
+#include "st/image/conversions.hpp"
 #include "st/image/kinship.hpp"
 #include "st/image/layout.hpp"
 #include "st/image/located_moves.hpp"
@@ -768,26 +768,14 @@ class Carrier {
                             source->is_integer() && target->is_integer() &&
                             !to.type.contains("range") && !to.type.contains("counter_wraps") &&
                             !from.type.contains("counter_wraps");
-    const auto fit = [=](ByteView old_value, ByteSpan new_value) {
-      const Constant before = load(*source, old_value);
-      Constant after = before;
-      // A long double holds every integer and every real exactly.
-      const auto number = [](const Constant& value) {
-        return static_cast<long double>(value.integer) + value.real;
-      };
-      if (keeps_bits) {
-        after.integer = before.integer & ((Integer{1} << 8 * source->size) - 1);
-      } else if (target->is_integer()) {
-        const long double whole = std::isnan(before.real) ? 0 : std::round(number(before));
-        after.integer = static_cast<Integer>(
-            std::min<long double>(std::max<long double>(whole, has.first), has.second));
-      } else if (source->is_integer()) {
-        after.real = static_cast<double>(before.integer);
-      }
-      store(*target, after, new_value);
-      after = load(*target, new_value);
-      return number(after) == number(before);
+    // Any other kind of value is the same in each of its types.
+    const auto same = [source, target](ByteView before, ByteSpan after) {
+      const Constant value = load(*source, before);
+      store(*target, value, after);
+      return load(*target, after).integer == value.integer;
     };
+    const CarryPlan::Conversion fit =
+        source->is_number() ? fit_number(*source, *target, has, keeps_bits) : same;
     const auto type = to.type.at("name").get<std::string>();
     plan.convert(read(from), write(to), fit,
                  from.retained ? fmt::format("{} was narrowed to fit {}", name, type) : "");
@@ -823,16 +811,8 @@ class Carrier {
     }
     if (from.retained && (target->low > source->low || target->high < source->high))
       plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
-    const auto rename = [=](ByteView before, ByteSpan after) {
-      const Integer old = load(*source, before).integer;
-      const auto known = numbers.find(old);
-      const std::optional<Integer> number = known == numbers.end() ? old : known->second;
-      if (!number || !target->holds(*number)) return false;
-      store(*target, {*number}, after);
-      return true;
-    };
     plan.convert(
-        read(from), write(to), rename,
+        read(from), write(to), renumber(*source, *target, numbers),
         is_missed ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
   }
 

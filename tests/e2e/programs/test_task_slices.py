@@ -86,6 +86,15 @@ class TaskSliceTest(PlantCase):
         self.pass_runs(2)
         self.assertEqual(balance(), 0)
 
+    def test_a_restore_names_a_forced_value_and_changes_nothing(self):
+        self.up()
+        saved = self.folder / "saved.st"
+        saved.write_text("Lazy.Stock := 500; Lazy.Shipped := 1000000;")
+        self.run_vplc("force", self.plant, "line", "Lazy.Stock", "9")
+        refused = self.run_vplc("restore", self.plant, "line", saved, statuses=(2,))
+        self.assertIn("Lazy.Stock is forced to another value", refused.stderr)
+        self.assertLess(self.read("line", "Lazy.Shipped"), 1000000)
+
     def pass_runs(self, count):
         goal = self.read("line", "Lazy.Runs") + count
         self.wait_for(lambda: self.read("line", "Lazy.Runs") >= goal, "more runs")
