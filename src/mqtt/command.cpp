@@ -19,6 +19,7 @@ bool is_bool(const std::string& value) {
 /// The values of one tag, none of which equals the one before it.
 struct Series {
   const plant::Exposed* tag = nullptr;
+  std::string elementary;
   std::vector<std::string> values;
 
   [[nodiscard]] bool is_flag() const { return is_bool(values.back()); }
@@ -35,7 +36,13 @@ struct Series {
   [[nodiscard]] bool is_release() const { return tag->momentary && !press(); }
   [[nodiscard]] bool is_stop(const std::string& value) const {
     if (!tag->stop_value || (tag->momentary && value == kFalse)) return false;
-    return (is_flag() ? (value == kTrue ? 1 : 0) : parse_number<double>(value)) == *tag->stop_value;
+    if (is_flag()) return (value == kTrue ? 1 : 0) == *tag->stop_value;
+    const std::int64_t stop = *tag->stop_value;
+    // A bit string has the bits of a signed number of its size.
+    const int bits = elementary == "WORD" ? 16 : elementary == "DWORD" ? 32 : 64;
+    if (stop < 0 && elementary.ends_with("WORD"))
+      return value == std::to_string(static_cast<std::uint64_t>(stop) & UINT64_MAX >> (64 - bits));
+    return value == stream::literal_of(stop, elementary) || parse_number<double>(value) == stop;
   }
   [[nodiscard]] bool has_other_press() const {
     const std::optional<std::string> pressed = press();
@@ -58,9 +65,9 @@ struct Series {
 std::vector<Series> series_in(std::span<const Metric> metrics) {
   std::vector<Series> all;
   std::map<const plant::Exposed*, std::size_t> places;
-  for (const auto& [tag, value] : metrics) {
+  for (const auto& [tag, value, elementary] : metrics) {
     const auto [place, is_new] = places.try_emplace(tag, all.size());
-    if (is_new) all.push_back({tag});
+    if (is_new) all.push_back({tag, elementary});
     std::vector<std::string>& values = all[place->second].values;
     if (is_new || values.back() != value) values.push_back(value);
   }
@@ -75,7 +82,8 @@ std::vector<std::vector<Metric>> parts_of(std::span<const Metric> metrics) {
     std::optional<std::size_t> rests_in;
   };
   std::map<const plant::Exposed*, Flag> flags;
-  for (const auto& [tag, value] : metrics) flags[tag].rest = tag->momentary ? kFalse : value;
+  for (const Metric& each : metrics)
+    flags[each.tag].rest = each.tag->momentary ? kFalse : each.value;
   std::vector<std::vector<Metric>> parts(1);
   bool has_pulse_ended = false;
   for (const Metric& metric : metrics) {

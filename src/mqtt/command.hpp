@@ -13,6 +13,8 @@ struct Metric {
   const plant::Exposed* tag = nullptr;
   /// As a literal.
   std::string value;
+  /// As in a stream::Reading.
+  std::string elementary;
 };
 
 struct Errand {

@@ -86,7 +86,8 @@ void Session::step() {
     births_.add(std::move(message));
   }
   births_.advance(connection_, os::now());
-  if (births_.empty()) former_.reset();
+  // A slow controller's first sample may come after the others' births.
+  if (births_.empty() && subscription_->complete()) former_.reset();
 }
 
 bool Session::was_born_quickly() const {
@@ -199,7 +200,8 @@ Metric Session::metric_for(const plant::TagName& name, const Command& command) c
   if (!type) throw InputError("its controller is out of sight");
   return {&description_.plant->scada.tags[*tag],
           stream::literal_of(command.value_for(data_type_of(type->elementary)), type->elementary,
-                             type->is_latin1)};
+                             type->is_latin1),
+          std::string(type->elementary)};
 }
 
 void Session::repeat(const stream::ExposedWrite& write) {

@@ -219,7 +219,11 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
 std::optional<std::uint32_t> CarryPlan::follow_bit(std::uint32_t bit) const {
   std::optional<std::uint32_t> found;
   for (const Step& step : steps_) {
-    if (step.conversion || (step.mask & bit_mask(bit % 8)) == 0) continue;
+    std::uint64_t span = step.from.size;
+    for (const Repeat& each : step.repeats) span += std::uint64_t{each.count} * each.old_stride;
+    if (step.conversion || (step.mask & bit_mask(bit % 8)) == 0 ||
+        bit / 8 - step.from.offset >= span)
+      continue;
     for_each_element(step.repeats, step.from, step.to, [&](Region from, Region to) {
       if (bit / 8 - from.offset < from.size) found = bit + 8 * to.offset - 8 * from.offset;
     });

@@ -100,6 +100,15 @@ TEST(Errand, IsAStopOnlyWithNothingButStopValues) {
   EXPECT_TRUE(errand({{&kHalt, "TRUE"}, {&kJog, "FALSE"}}).stops) << "a release counts for nothing";
 }
 
+TEST(Errand, AStopValueCountsInTheLiteralOfItsType) {
+  const plant::Exposed all_ones{.name = {"line", "Mask"}, .stop_value = -1};
+  EXPECT_TRUE(errand({{&kSpeed, "T#0ms", "TIME"}}).stops);
+  EXPECT_TRUE(errand({{&kSpeed, "LT#0ns", "LTIME"}}).stops);
+  EXPECT_FALSE(errand({{&kSpeed, "T#5ms", "TIME"}}).stops);
+  EXPECT_TRUE(errand({{&all_ones, "65535", "WORD"}}).stops);
+  EXPECT_FALSE(errand({{&all_ones, "65535", "DINT"}}).stops);
+}
+
 TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
   Errands errands;
   errands.add(command({{&kSpeed, "1"}, {&kRun, "TRUE"}}), kNever - 2 * Errands::kMaxAge);

@@ -51,3 +51,21 @@ class KeptStreamsTest(test_sparkplug.SparkplugCase):
         self.assertEqual(self.samplers(second), before)
         self.deploy('["host1"]', '["host2"]')
         self.assertGreater(self.samplers(second), before)
+
+
+class SlowControllerTest(test_sparkplug.SparkplugCase):
+    more_keys = (OTHER.replace('"50ms"', '"2s"')
+                 + '[[expose]]\ntag = "other.Flag"\nwritable = true\n')
+
+    def test_it_takes_commands_while_a_new_list_waits_for_its_first_sample(self):
+        self.attach()
+        self.up()
+        self.wait_for(lambda: self.scada.tag("other.Count").value, "its birth")
+        self.rewrite_plant(self.plant.read_text() + '[[expose]]\ntag = "line.Secret"\n')
+        self.read("other", "Count")  # It ends just after a scan.
+        self.run_vplc("deploy", self.plant)
+        count = self.scada.tag("other.Count").value or 0
+        stop = {"name": "Flag", "boolean_value": False}
+        self.wait_for(lambda: self.scada.send("DCMD/vplc/other", stop)
+                      or (self.scada.tag("other.Count").value or 0) > count, "its next birth")
+        self.assertNotIn("out of sight", self.logs())

@@ -14,6 +14,11 @@ namespace {
 using Found = std::pair<replica::WatchedValue, Control>;
 
 Bytes stop_value_of(const st::Program& program, const st::Tag& tag, std::int32_t value) try {
+  // A bit string has the bits of a signed number of its size.
+  if (value < 0 && tag.type->is(st::Kind::bits)) {
+    const auto bits = static_cast<std::uint64_t>(std::int64_t{value});
+    return bytes_of(program, tag, std::to_string(bits & UINT64_MAX >> (64 - 8 * tag.type->size)));
+  }
   if (!tag.type->is(st::Kind::boolean)) return bytes_of(program, tag, std::to_string(value));
   return bytes_of(program, tag, value != 0 ? "TRUE" : "FALSE");
 } catch (const InputError&) {

@@ -9,6 +9,7 @@
 #include "replica/calls/stop_rules.hpp"
 #include "replica/devices/devices.hpp"
 #include "replica/roles/copy.hpp"
+#include "st/task_queues.hpp"
 #include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 #include "wire/reset_message.hpp"
@@ -190,11 +191,30 @@ void Clients::pass_on_resets(Copy& copy, Instant now) {
   }
 }
 
-void Clients::hold_changes_for_presses(const Ledger& ledger) {
-  if (ledger.halted() || !ledger.presses.has(Press::Phase::held)) return;
+std::optional<std::uint32_t> Clients::hold_changes_for_tasks(Image& image,
+                                                             const Editions& editions) {
+  // Pulses come faster than their task runs, so that queue would never be empty.
+  constexpr std::uint8_t kNearlyFull = 250;
+  const Ledger& ledger = image.ledger();
+  std::optional<std::uint32_t> dropped;
   for (Entry& entry : entries()) {
-    if (entry.stage == Stage::waiting && entry.request->change) entry.stage = Stage::held;
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting || !can_change(request, ledger, editions.newest())) continue;
+    bool waits = ledger.presses.has(Press::Phase::held);
+    std::optional<std::uint32_t> bit;
+    for (const st::TaskQueue& queue : st::task_queues(*editions.find(ledger.edition)->program)) {
+      const std::uint8_t edges = image.program()[queue.edges_at];
+      if (edges == 0 || request.change->plan.follow_bit(8 * queue.edges_at)) continue;
+      waits = waits || edges < kNearlyFull;
+      bit = queue.bit;
+    }
+    if (waits && !ledger.halted()) {
+      entry.stage = Stage::held;
+    } else {
+      dropped = bit;
+    }
   }
+  return dropped;
 }
 
 void Clients::queue_surplus() {

@@ -38,9 +38,11 @@ class Clients {
   /// Sends waiting resets to their segments, and keeps each out of the scans until its couplers are
   /// released or half of its time is over. Must follow `hold_changes`.
   void pass_on_resets(Copy& copy, Instant now);
-  /// Keeps a change of program out of the next scan if that has a button pressed, since a task that
-  /// has seen it might see it again. Must follow `hold_changes`.
-  void hold_changes_for_presses(const Ledger& ledger);
+  /// Keeps a change of program out of the next scan while a task is being shown something that it
+  /// would then see twice, or not at all: a press, or pulses in a queue that the new program lacks.
+  /// Gives the latched bit of %I whose pulses a change will drop since it cannot wait for them.
+  /// Must follow `hold_changes`.
+  std::optional<std::uint32_t> hold_changes_for_tasks(Image& image, const Editions& editions);
   /// Keeps out of the next scan those that may queue, and that it has no room for.
   void queue_surplus();
   /// Makes the first waiting change of program that fits the settled image, and turns away the

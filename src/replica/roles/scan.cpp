@@ -21,6 +21,15 @@ bool was_lost(const Timing& timing, const ScanInput& input) {
   return timing.period * std::int64_t{input.missed} > timing.abandonment;
 }
 
+/// Raises the alarm of the coupler that has that latched bit of %I.
+void note_lost_pulse(Copy& copy, const Edition& edition, std::uint32_t bit, Instant now) {
+  for (const std::size_t coupler : Bits(edition.couplers & copy.context.spec.io.all())) {
+    const Region inputs = copy.context.spec.io.couplers[coupler].inputs;
+    if (inputs.offset <= bit / 8 && bit / 8 < inputs.end())
+      copy.context.activity.note_lost_edges(coupler, now);
+  }
+}
+
 /// Writes everything that the scan depends on into the image.
 void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input,
                       AxisBreaks& breaks) {
@@ -34,7 +43,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (!clients.empty()) {
     const Context& context = copy.context;
     const Edition& before = context.edition_of(ledger);
-    clients.hold_changes_for_presses(ledger);
+    const auto dropped = clients.hold_changes_for_tasks(image, context.editions);
     clients.queue_surplus();
     // Converting large arrays is long work, which a takeover would only begin again.
     std::optional<LongScan> long_change;
@@ -43,6 +52,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
     clients.change_program(image, context.editions);
     if (long_change) context.services.platform.program_ended();
     const Edition& after = context.edition_of(ledger);
+    if (dropped && after.id != before.id) note_lost_pulse(copy, before, *dropped, input.began);
     if (after.inputs.size > before.inputs.size) {
       widened_from = before.inputs.size;
       image.set_unheard(image.unheard() | copy.samples.read_further(before, after));
@@ -105,17 +115,11 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   }
 }
 
-/// Raises the alarm of the coupler whose pulse did not fit into a slow task's queue.
-void note_lost_pulse(Copy& copy, const Edition& edition, Instant now) {
+/// For a pulse that did not fit into a slow task's queue.
+void note_full_queue(Copy& copy, const Edition& edition, Instant now) {
   std::uint32_t lost = 0;
   std::memcpy(&lost, &copy.image.program()[st::kLostPulseAt], sizeof lost);
-  if (lost == 0) return;
-  const std::uint32_t byte = (lost - 1) / 8;
-  for (const std::size_t coupler : Bits(edition.couplers & copy.context.spec.io.all())) {
-    const Region inputs = copy.context.spec.io.couplers[coupler].inputs;
-    if (inputs.offset <= byte && byte < inputs.end())
-      copy.context.activity.note_lost_edges(coupler, now);
-  }
+  if (lost != 0) note_lost_pulse(copy, edition, lost - 1, now);
 }
 
 /// The program's time moves only in a scan that runs it. It takes in the periods that a takeover
@@ -239,7 +243,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   if (!input.ran && st::pass_over_scan(image.program())) image.mark({0, st::kLineBytes});
   if (st::Presses::any_in(image.program())) advance_presses(image, program, input.ran);
   if (!clients.empty()) clients.follow_presses(image, input.scan.cycle, input.ran);
-  if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);
+  if (edition.has_slow_tasks && input.ran) note_full_queue(copy, edition, now);
   if (input.ran && st::has_run_flag(image.program(), st::kOverran)) [[unlikely]] {
     context.activity.overran_at = now;
     context.activity.overrun_task = st::overrun_task(program, image.program());

@@ -181,7 +181,7 @@ class Planner {
           assign(*view.edges, convert(binary(of(view.edges), "AND", one), *view.edges->type)));
       into.push_back(when(of(view.drops), {when(binary(of(view.edges), ">", one), std::move(tell)),
                                            assign(*view.drops, number("BOOL", 0))}));
-      plan_.task_queues.push_back({view.bit, view.drops->offset});
+      plan_.task_queues.push_back({view.bit, view.drops->offset, view.edges->offset});
     }
     into.push_back(assign(*view.level, input));
   }

@@ -275,7 +275,8 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
     change.make([this] { return !closed_; }, kNever, [] {});
     return 0;
   }
-  const Instant until = request.came_after + kOldestWrite;
+  // A stop is never too old while its panel waits for it.
+  const Instant until = change.only_stops() ? kNever : request.came_after + kOldestWrite;
   const Duration for_close =
       change.only_stops() ? Duration() : net::prompt_close(socket_.get(), origin_.heard);
   if (!is_awaited(std::max(kWaitForClose, for_close)) || os::now() > until)

@@ -44,6 +44,16 @@ class SlowTaskTest(PlantCase):
         self.wait_for(lambda: "missed pulses" in self.try_vplc("status", self.plant).stdout,
                       "the alarm")
 
+    def test_a_deploy_that_would_drop_its_queue_waits_until_that_is_empty(self):
+        self.up()
+        self.run_vplc("write", self.plant, "line", "Fast.Every", "2")
+        (self.folder / "line.st").write_text(PROGRAM.replace("Lazy WITH Seldom", "Lazy"))
+        self.run_vplc("deploy", self.plant, "--dry-run")
+        self.run_vplc("write", self.plant, "line", "Fast.Left", "12")
+        self.wait_for(lambda: self.read("line", "Fast.Left") == 0, "the pulses")
+        self.wait_for(lambda: self.try_vplc("deploy", self.plant).returncode == 0, "the deploy")
+        self.assertEqual(self.read("line", "Lazy.Pulses.CV"), 12)
+
     def test_a_force_and_a_substitute_end_the_pulses_that_wait(self):
         record = self.folder / "record"
         plant = self.up("--record", record)

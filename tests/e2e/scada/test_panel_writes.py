@@ -1,6 +1,7 @@
 """A panel's request is one write, by the revision that runs, and ends with its connection."""
 
 import json
+import os
 import pathlib
 import signal
 import socket
@@ -292,6 +293,18 @@ class PanelWritesTest(PanelCase):
         self.command(STOP_BUTTON, 0)
         self.signal_host("host2", signal.SIGKILL)
         self.wait_for(lambda: self.is_made(spare, 1, STOP_BUTTON), "a stop on a spare connection")
+        self.assertEqual(self.read("line", "Recipe[4]"), 1)
+
+    def test_a_stop_that_has_waited_for_over_a_second_is_made_while_its_panel_waits(self):
+        link = self.link()
+        self.command(STOP_BUTTON, 0)
+        pid = self.pid_of("host1")
+        os.kill(pid, signal.SIGSTOP)
+        self.addCleanup(os.kill, pid, signal.SIGCONT)
+        self.send(link, 1, register=STOP_BUTTON)
+        time.sleep(1.2)
+        os.kill(pid, signal.SIGCONT)
+        self.assertEqual(link.recv(100)[7], 6)
         self.assertEqual(self.read("line", "Recipe[4]"), 1)
 
     def test_a_write_long_after_the_last_request_is_made(self):
