@@ -1,7 +1,6 @@
 // Feeds monitored items from the stream's changes. The library would poll each item by a timer, and
 // copy each value five times (journal/opc-ua.md). This uses private parts of it.
 import {
-  AttributeIds,
   DataChangeTrigger,
   DeadbandType,
   MonitoredItemNotification,
@@ -70,18 +69,60 @@ function isNews({ filter, oldDataValue: old }, { statusCode, value }) {
 /** @param {Item} item @param {Tag} tag @param {boolean} evenIfOld */
 function record(item, tag, evenIfOld) {
   const { indexRange } = item.itemToMonitor;
-  const times = item.timestampsToReturn;
   // With null, the constructor skips checks that would cost more than all the rest of a change.
   const notification = new MonitoredItemNotification(null);
   const whole = tag.fill(notification.value);
   const data = indexRange.isEmpty() ? whole : extractRange(whole, indexRange);
-  if (!evenIfOld && !isNews(item, data)) return;
+  if (evenIfOld || isNews(item, data)) enqueue(item, notification, data);
+}
+
+/** @param {Item} item @param {MonitoredItemNotification} notification @param {DataValue} data */
+function enqueue(item, notification, data) {
+  const times = item.timestampsToReturn;
   if (times === Neither || times === Server) data.sourceTimestamp = null;
   if (times !== Neither && times !== Source) data.serverTimestamp = new Date();
   notification.clientHandle = item.clientHandle;
   notification.value = item.oldDataValue = data;
   item.triggerLinkedItems();
   item._enqueue_notification(notification);
+}
+
+/**
+ * Has an item of any attribute but the value show what a read gives. The library's own would hear of
+ * no change, and would end the process on a node that a deploy has removed.
+ * @param {unknown} monitored
+ * @param {{attributeWatchers: Set<() => void>, hasHadItems: boolean}} owner Of the node.
+ * @param {() => Promise<DataValue | undefined>} read
+ */
+export function attachToAttribute(monitored, owner, read) {
+  const item = /** @type {Item} */ (monitored);
+  owner.hasHadItems = true;
+  let [shown, reads] = ["", 0];
+  const onChange = async () => {
+    const number = ++reads;
+    // The tag tells of a change while it is still making that.
+    const data = await Promise.resolve()
+      .then(read)
+      .catch(() => undefined);
+    if (!data || number !== reads) return;
+    const text = `${data.statusCode.value} ${data.value}`;
+    if (text !== shown) enqueue(item, new MonitoredItemNotification(null), data);
+    shown = text;
+  };
+  item._start_sampling = () => {
+    shown = "";
+    owner.attributeWatchers.add(onChange);
+    onChange();
+  };
+  item._stop_sampling = () => {
+    reads++;
+    owner.attributeWatchers.delete(onChange);
+  };
+  item.resendInitialValue = () => {
+    if (owner.attributeWatchers.has(onChange) && item.queue.length === 0) item._start_sampling();
+  };
+  item._setOverflowBit = markOverflow;
+  item._on_node_disposed = () => owner.attributeWatchers.has(onChange) && onChange();
 }
 
 /**
@@ -112,7 +153,6 @@ export class Items {
    */
   attach(monitored, tag, ready = Promise.resolve()) {
     const item = /** @type {Item} */ (monitored);
-    if (item.itemToMonitor.attributeId !== AttributeIds.Value) return;
     tag.hasHadItems = true;
     const sample = () => tag.watchers.has(onChange) && record(item, tag, false);
     const onChange = () => {

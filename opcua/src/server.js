@@ -7,6 +7,7 @@ import {
   DataValue,
   MessageSecurityMode,
   OPCUAServer,
+  ReadRequest,
   SecurityPolicy,
   StatusCodes,
   Subscription,
@@ -21,7 +22,7 @@ import { Delays } from "./delays.js";
 import { Feed, PATIENCE_MS } from "./feed.js";
 import { refuseMatrixRanges, translateInTurns, vetItems } from "./guards.js";
 import { causeOf } from "./hosts.js";
-import { Items, keepCount } from "./items.js";
+import { Items, attachToAttribute, keepCount } from "./items.js";
 import { report } from "./log.js";
 import { encodeChangesOnce, queueUndated } from "./publishing.js";
 import { describe, showRedundancy } from "./redundancy.js";
@@ -126,7 +127,18 @@ export class Server extends OPCUAServer {
     this.options.onCreateMonitoredItem = async (subscription, item) => {
       const tag = item.node && tags.find(item.node.nodeId);
       const { pending } = users.arrearsOf(subscription.$session);
-      if (tag) items.attach(item, tag, pending.get(tag.controller));
+      const { itemToMonitor } = /** @type {import("node-opcua").MonitoredItem} */ (item);
+      if (itemToMonitor.attributeId === AttributeIds.Value) {
+        if (tag) items.attach(item, tag, pending.get(tag.controller));
+      } else if (item.node && item.node.namespace === tags.namespace) {
+        const request = new ReadRequest({ nodesToRead: [itemToMonitor] });
+        const read = async () => {
+          const session = subscription.$session;
+          return session && (await this.engine.read(session.sessionContext, request))[0];
+        };
+        // A controller's folder changes only by going.
+        attachToAttribute(item, tag || { attributeWatchers: new Set(), hasHadItems: false }, read);
+      }
       return StatusCodes.Good;
     };
     for (const offer of this.endpoints.flatMap((each) => each.endpointDescriptions())) {

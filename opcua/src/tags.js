@@ -43,6 +43,8 @@ export class Tag {
     this.time = null;
     /** @type {Set<() => void>} */
     this.watchers = new Set();
+    /** @type {Set<() => void>} Those of its other attributes, and of whether it is there at all. */
+    this.attributeWatchers = new Set();
     this.node = this.makeNode();
   }
 
@@ -73,6 +75,7 @@ export class Tag {
     this.writable = writable;
     const level = AccessLevelFlag.CurrentRead | (writable ? AccessLevelFlag.CurrentWrite : 0);
     Object.assign(this.node, { accessLevel: level, userAccessLevel: level });
+    for (const watcher of this.attributeWatchers) watcher();
   }
 
   /** @param {string} type */
@@ -85,6 +88,7 @@ export class Tag {
       valueRank: length ? 1 : SCALAR,
       arrayDimensions: length ? [length] : null,
     });
+    for (const watcher of this.attributeWatchers) watcher();
   }
 
   /** @param {import("node-opcua").StatusCode} status @param {Date} time @param {unknown} [json] */

@@ -59,13 +59,14 @@ class SlowControllerTest(test_sparkplug.SparkplugCase):
 
     def test_it_takes_commands_while_a_new_list_waits_for_its_first_sample(self):
         self.attach()
-        self.up()
+        self.start("up", self.plant)
+        self.wait_for_state("protected", ["line"])
         self.wait_for(lambda: self.scada.tag("other.Count").value, "its birth")
         self.rewrite_plant(self.plant.read_text() + '[[expose]]\ntag = "line.Secret"\n')
         self.read("other", "Count")  # It ends just after a scan.
         self.run_vplc("deploy", self.plant)
-        count = self.scada.tag("other.Count").value or 0
+        self.wait_for_tag("Secret", quality=192)
         stop = {"name": "Flag", "boolean_value": False}
         self.wait_for(lambda: self.scada.send("DCMD/vplc/other", stop)
-                      or (self.scada.tag("other.Count").value or 0) > count, "its next birth")
+                      or self.scada.tag("other.Count").value, "its next birth")
         self.assertNotIn("out of sight", self.logs())

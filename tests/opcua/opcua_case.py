@@ -117,9 +117,9 @@ class Session:
         subscription = self.case.finish(self.client.create_subscription(50, self))
         self.case.finish(subscription.subscribe_data_change([self.node(tag) for tag in tags]))
 
-    def monitor(self, tag, part=None, **terms):
+    def monitor(self, tag, part=None, attribute=ua.AttributeIds.Value, key=None, **terms):
         """One item with terms of its own, in a subscription of its own."""
-        seen = self.seen[tag] = []
+        seen = self.seen[key or tag] = []
 
         def take(result):
             for notification in result.NotificationMessage.NotificationData:
@@ -129,7 +129,7 @@ class Session:
         made = self.case.finish(service.create_subscription(
             ua.CreateSubscriptionParameters(50, 10000, 10, 0, True), take))
         item = ua.MonitoredItemCreateRequest(
-            ua.ReadValueId(self.node(tag).nodeid, ua.AttributeIds.Value, part),
+            ua.ReadValueId(self.node(tag).nodeid, attribute, part),
             ua.MonitoringMode.Reporting, parameters(**terms))
         (result,) = self.case.finish(service.create_monitored_items(
             ua.CreateMonitoredItemsParameters(made.SubscriptionId, ItemsToCreate=[item])))

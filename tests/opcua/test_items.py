@@ -107,3 +107,31 @@ class ItemsTest(OpcUaCase):
         crashing.drop()
         self.wait_for(lambda: not self.fails(lambda: self.session(self.server)), "room")
         self.assertEqual(self.scada.value("Spare").Value, 3)
+
+    def test_items_of_other_attributes_follow_deploys_and_outlast_their_tag(self):
+        kinds = ua.AttributeIds
+        items = [self.scada.monitor("Speed", attribute=kinds[name], key=name)
+                 for name in ("DataType", "UserAccessLevel")]
+
+        def expect(*wanted):
+            def last(name):
+                data = self.scada.seen[name][-1]
+                value = getattr(data.Value.Value, "Identifier", data.Value.Value)
+                return value if data.StatusCode.is_good() else data.StatusCode.name
+
+            self.wait_for(lambda: all(self.scada.seen.values())
+                          and tuple(map(last, self.scada.seen)) == wanted, wanted)
+
+        expect(Type.Float.value, 3)
+        without = self.plant.read_text().replace('"line.Speed", ', "")
+        self.rewrite_plant(without)
+        self.command("deploy")
+        expect("BadNodeIdUnknown", "BadNodeIdUnknown")
+        for item in items:
+            item.set_mode(Mode.Disabled)
+            item.set_mode(Mode.Reporting)
+        self.rewrite_plant(without + '[[expose]]\ntag = "line.Speed"\n')
+        source = self.folder / "line.st"
+        source.write_text(source.read_text().replace("Speed : REAL", "Speed : LREAL"))
+        self.command("deploy")
+        expect(Type.Double.value, 1)

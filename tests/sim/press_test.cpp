@@ -140,7 +140,7 @@ class Plant : public Scenario {
 
   /// Sends it once, and does not wait.
   std::shared_ptr<std::optional<Outcome>> send(const Write& write) {
-    const auto outcome = std::make_shared<std::optional<Outcome>>();
+    auto outcome = std::make_shared<std::optional<Outcome>>();
     Call call = call_for(write);
     call.answered = [outcome](Outcome end, const Request& /*request*/) { *outcome = end; };
     host(world.primary(0).value()).submit(std::move(call));
@@ -157,7 +157,8 @@ class Plant : public Scenario {
   }
 
   void deploy() {
-    const auto& [from, to] = editions_;
+    const Edition& from = editions_[0];
+    const Edition& to = editions_[1];
     for (const std::uint32_t each : {0, 1, 2}) {
       const auto offer = [&](Request& request) {
         request.kind = Request::Kind::offer;

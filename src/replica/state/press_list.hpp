@@ -60,7 +60,7 @@ struct PressList {
   [[nodiscard]] bool has_live() const { return std::ranges::any_of(all(), &Press::is_live); }
   void push(const Press& press) { room[count++] = press; }
   void erase_if(const auto& is_over) {
-    count -= std::ranges::remove_if(all(), is_over).size();
+    count = std::remove_if(room.begin(), room.begin() + count, is_over) - room.begin();
     std::fill(room.begin() + count, room.end(), Press());
   }
   bool operator==(const PressList&) const = default;
