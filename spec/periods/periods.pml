@@ -3,6 +3,7 @@
  * As in ../lease/lease.pml, whoever wins an epoch holds every secure scan, and may win at any time.
  * That model has the errors of clocks and the flight of requests, so this one leaves them out.
  * Any scan may change the period. A copy may have missed any of the scans before the one it takes.
+ * One that has missed none knows when the last long lease ends, and waits no longer.
  *
  * Each NO_... setting takes one rule out. */
 
@@ -23,6 +24,11 @@ typedef Copy {
   byte held;    /* A bit for each scan of its history. */
   bool is_long; /* These two are replicated: the period, and Ledger::former_period_us. */
   bool former;
+  byte cycle;   /* These two name its newest scan. */
+  byte epoch;
+  bool is_sure; /* It knows that scan to be secure. */
+  byte all_end; /* What is left of the leases of all scans that it holds. */
+  byte reign;   /* The epoch that it has won. */
   bool is_primary;
   byte offered;
   byte lease;
@@ -37,7 +43,24 @@ bool one_writer = true;
 #define MAY_WRITE(c) (copy[c].lease > 0 && copy[c].wait == 0)
 #define LESS(timer) timer = (timer > 0 && timer != UNSET -> timer - 1 : timer)
 
-inline pass(c) { LESS(copy[c].offered); LESS(copy[c].lease); LESS(copy[c].wait); LESS(copy[c].window) }
+#define MAX(a, b) (a > b -> a : b)
+#define MIN(a, b) (a < b -> a : b)
+#ifdef NO_FORMER
+#define LONGEST(c) WAIT(copy[c].is_long)
+#else
+#define LONGEST(c) WAIT(copy[c].is_long || copy[c].former)
+#endif
+
+inline pass(c) {
+  LESS(copy[c].offered); LESS(copy[c].lease); LESS(copy[c].wait); LESS(copy[c].window);
+  LESS(copy[c].all_end)
+}
+
+inline hold(c, has_followed) {
+  copy[c].all_end =
+      (has_followed -> MIN(MAX(copy[c].all_end, WAIT(copy[c].is_long)), LONGEST(c)) : LONGEST(c));
+  copy[c].is_sure = false
+}
 
 inline scan(c, next_is_long) {
   copy[c].held = copy[c].held | (1 << scans);
@@ -56,28 +79,38 @@ inline scan(c, next_is_long) {
   :: copy[c].former && copy[c].window == 0 -> copy[c].former = false; copy[c].window = UNSET
   :: else
   fi;
-  copy[c].offered = LEASE(next_is_long)
+  copy[c].offered = LEASE(next_is_long);
+  copy[c].cycle++;
+  copy[c].epoch = copy[c].reign;
+  hold(c, true)
 }
 
 inline give_up(c) {
   copy[c].is_primary = false;
   copy[c].offered = 0; copy[c].lease = 0; copy[c].window = UNSET;
-#ifdef NO_FORMER
-  copy[c].wait = WAIT(copy[c].is_long)
-#else
-  copy[c].wait = WAIT(copy[c].is_long || copy[c].former)
-#endif
+  copy[c].wait = copy[c].all_end
 }
 
 #define MAY_TAKE(c, from) (c != owner && copy[from].is_primary && copy[from].held > copy[c].held)
+#ifdef NO_GAPS
+#define FOLLOWS(c, from) true
+#else
+#define FOLLOWS(c, from) \
+  (copy[from].cycle == copy[c].cycle + 1 && \
+   (copy[from].epoch == copy[c].epoch || copy[c].is_sure) && \
+   ((copy[from].held ^ copy[c].held) & (1 << 7)) == 0)
+#endif
 inline take(c, from) {
-  copy[c].held = copy[from].held;
   copy[c].is_long = copy[from].is_long;
   copy[c].former = copy[from].former;
+  hold(c, FOLLOWS(c, from));
+  copy[c].held = copy[from].held;
+  copy[c].cycle = copy[from].cycle;
+  copy[c].epoch = copy[from].epoch;
   give_up(c)
 }
 
-inline win(c) { wins++; owner = c; copy[c].is_primary = true }
+inline win(c) { wins++; owner = c; copy[c].reign = wins; copy[c].is_primary = true }
 
 proctype host(byte c) {
   do
@@ -88,6 +121,7 @@ proctype host(byte c) {
   :: d_step { c == owner -> secure = secure | copy[c].held }
   :: d_step { copy[c].offered > 0 && (copy[c].held & ~secure) == 0 ->
        copy[c].lease = copy[c].offered;
+       copy[c].is_sure = true;
        copy[c].offered = 0 }
   :: d_step { wins < WINS && c != owner && (secure & ~copy[c].held) == 0 -> win(c) }
   /* A forced resume, with the short period of the newest revision. No scan of the old run becomes
@@ -101,6 +135,7 @@ proctype host(byte c) {
 #else
        copy[c].former = true;
 #endif
+       hold(c, false);
        give_up(c);
        win(c);
        wins = WINS }

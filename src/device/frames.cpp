@@ -16,6 +16,8 @@ namespace {
 /// What waits for one device's ARP must not keep out the frames for 63 others.
 constexpr int kSendBuffer = 8 << 20;
 constexpr int kReceiveBuffer = 1 << 20;
+/// A socket stores one error at a time, so a second one must have come just now.
+constexpr int kMostErrors = 8;
 
 struct Udp {
   using Name = sockaddr_in;
@@ -45,7 +47,13 @@ class Inbox {
   }
 
   std::span<const Frame> fill(int socket) {
-    const int count = recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
+    // An error that the socket has stored, as when its port went down, comes before the frames that
+    // wait. Only EAGAIN says that there are none.
+    int count = -1;
+    for (int tries = 0; count < 0 && tries < kMostErrors; ++tries) {
+      count = recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
+      if (count < 0 && errno == EAGAIN) break;
+    }
     if (count <= 0) return {};
     timespec now{};
     clock_gettime(CLOCK_REALTIME, &now);
@@ -110,8 +118,15 @@ class SocketFrames final : public Frames {
       if constexpr (kHasNames) names[each] = name_of(address_of(batch[each].peer));
       contents[each] = batch[each].bytes;
     }
-    const std::uint64_t sent = Perishable(std::span(contents).first(batch.size()), deadline)
-                                   .send(socket_, kHasNames ? names.data() : nullptr);
+    // A thread that loses its CPU inside a call sends the rest of that call's frames late. So where
+    // no filter would drop those, each frame has a call of its own.
+    const std::size_t count = is_filtered_ ? batch.size() : 1;
+    std::uint64_t sent = 0;
+    for (std::size_t first = 0; first < batch.size(); first += count) {
+      sent |= Perishable(std::span(contents).subspan(first, count), deadline)
+                  .send(socket_, kHasNames ? &names[first] : nullptr)
+              << first;
+    }
     Perishable::rest();
     return sent;
   }

@@ -46,7 +46,7 @@ std::uint64_t Table::read(Instant now) {
 
 void Table::discard(Instant now) {
   for (int count = 0; count < kMostBatchesAtOnce; ++count) {
-    if (frames_->receive().size() == Frames::kBatch) continue;
+    if (!frames_->receive().empty()) continue;
     emptied_at_ = now;
     return;
   }

@@ -86,6 +86,18 @@ TEST_F(Rewire, ARemovedCouplerLeavesAGapAndComesBackToIt) {
   EXPECT_EQ(revision_.controllers.at("line").io, std::nullopt);
 }
 
+TEST_F(Rewire, ACouplerThatRunsKeepsItsNumberThoughARemovedOneHasItsSettings) {
+  begin(segment(1, a_ + b_));
+  plant::Controller running{.name = "line", .io = io(), .model = plant_.controllers[0].model};
+  running.io.couplers.push_back(running.io.couplers[1]);
+  running.io.segments[0].couplers |= only(2);
+  running.io.added = only(2);
+  running.io.removed = only(1);
+  const Rewiring rewiring = rewire(running, io());
+  EXPECT_EQ(rewiring.obstacle, "");
+  EXPECT_EQ(rewiring.io, running.io);
+}
+
 TEST_F(Rewire, ANewNameIsNoNewCoupler) {
   begin(segment(1, a_ + b_));
   EXPECT_EQ(change_to(segment(1, a_ + coupler("door", 1))).text, "~ coupler line/door, was b\n");

@@ -131,6 +131,27 @@ TEST_F(ModbusDriver, SendsNoMoreOutputsOnceItIsToWriteSafeValues) {
   EXPECT_THAT(registers(), ElementsAre(1, 0, 0, 0));
 }
 
+TEST_F(ModbusDriver, WaitsForAnAnswerAsLongAsThePresentWatchdogSays) {
+  device_.reads = {{ModbusTable::holding_registers, 0, 1}};
+  std::atomic<bool> is_slow = false;
+  refuses_ = [&](int, int) {
+    while (is_slow) std::this_thread::sleep_for(1ms);
+    return false;
+  };
+  serving([&](Bench& bench) {
+    Unit& unit = bench.unit(device_);
+    bench.exchange(unit);
+    is_slow = true;
+    unit.driver->order({.watchdog = 100ms});
+    unit.driver->hurry();
+    bench.run_for(1200ms);
+    bench.run_for(10ms);
+    EXPECT_GE(unit.failures, 1);
+    unit.driver->lease(Instant::min());
+    is_slow = false;
+  });
+}
+
 TEST_F(ModbusDriver, AsksNothingWithoutALeaseAndGoesOnWithTheNext) {
   device_.reads = device_.writes = {{ModbusTable::holding_registers, 0, 1}};
   std::atomic<int> requests = 0;

@@ -68,6 +68,23 @@ TEST_F(EnipLag, TakesNeitherLostPacketsNorOneLateAnswerForAQueue) {
   EXPECT_EQ(lag.excess(), 0ms);
 }
 
+TEST_F(EnipLag, TakesNoFastTimerForAQueueThatEmpties) {
+  run(100, kRpi * 99 / 100, 5ms);
+  for (int seconds = 0; seconds < 100; ++seconds) {
+    run(100, kRpi * 99 / 100, {});
+    ASSERT_GE(lag.excess(), delay - 2 * Lag::kSlack) << seconds;
+  }
+}
+
+TEST_F(EnipLag, FindsAQueueOfAnyLengthThatWasThereBeforeItAndHasShrunk) {
+  delay = 5s;
+  lag.doubt(now);
+  run(1000, kRpi, {});
+  EXPECT_GE(lag.excess(), delay - 2 * Lag::kSlack);
+  run(1000, kRpi, -2ms);
+  EXPECT_GE(lag.excess(), delay - 2 * Lag::kSlack);
+}
+
 TEST_F(EnipLag, BeginsWithTheDelayOfTheSession) {
   lag = Lag(kRpi, 500ms, now);
   EXPECT_EQ(lag.excess(), 500ms - Lag::kSlack);

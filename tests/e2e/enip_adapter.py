@@ -7,7 +7,8 @@ itself, to know which machine sent them. SIGUSR1 has the first adapter send five
 $ADAPTER_QUIRKS may have these words: "no-status" answers ListIdentity with nothing, "slow-timer"
 sends inputs a fifth late, and "port-2222" sends them from that port. With "runs-once" its status
 says "run" in only one answer, which it logs, and with "mute" in none. With "multicast" it
-can send its inputs to a group, and SIGURG then sets their top bit for two packets.
+can send its inputs to a group, and SIGURG then sets their top bit for two packets. SIGUSR2 lets the
+connection time out while another scanner has one to the same inputs, so that those go on.
 """
 
 import asyncio
@@ -36,6 +37,7 @@ class Adapter:
         self.ip, self.owner, self.last, self.count = ip, None, None, 0
         self.port, self.sender = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
         self.jam_in_scan, self.is_mute, self.group, self.pulse = None, "mute" in QUIRKS, None, 0
+        self.is_shared, self.producer = False, None
         self.port.bind((ip, 2222))
         self.sender.bind((ip, 0))
         if "port-2222" in QUIRKS:
@@ -46,7 +48,8 @@ class Adapter:
         print(json.dumps({"event": event, "time": time.monotonic(), **facts}))
 
     def end(self, event):
-        self.producer.cancel()
+        if not self.is_shared:
+            self.producer.cancel()
         self.owner, self.last, self.count = None, None, 0
         self.log(event, count=0, echo=0, writer="-")
 
@@ -70,6 +73,8 @@ class Adapter:
         self.input_id, self.output_id = input_id, random.getrandbits(32)
         self.timeout = (4 << multiplier) * rpi / 1e6
         self.ends_at = time.monotonic() + max(self.timeout, 10)
+        if self.is_shared:
+            self.producer.cancel()
         self.producer = asyncio.create_task(
             self.produce(rpi / 1e6 * (1.2 if "slow-timer" in QUIRKS else 1)))
         self.log("opened", originator=peer, config=list(path[10:]), timeout=self.timeout)
@@ -83,7 +88,7 @@ class Adapter:
 
     async def produce(self, rpi):
         due = time.monotonic()
-        while due < self.ends_at:
+        while self.is_shared or due < self.ends_at:
             self.sent += 1
             jam = 0x80 * (self.count >> 16 == self.jam_in_scan) | (self.pulse > 0) << 31
             self.pulse = max(self.pulse - 1, 0)
@@ -115,6 +120,10 @@ class Adapter:
         """Sets input bit 7 for one scan of examples/redundant, which sends each scan's number."""
         self.pulse = 2 * ("multicast" in QUIRKS)
         self.jam_in_scan = None if self.pulse else (self.count >> 16) + 1
+
+    def time_out_beside_another(self):
+        self.is_shared = True
+        self.end("timed out")
 
     def spoil(self):
         to = self.owner[0], 2222
@@ -169,6 +178,7 @@ async def main():
     loop.add_reader(CABLE, read_cable)
     loop.add_signal_handler(signal.SIGUSR1, ADAPTERS[sys.argv[1]].spoil)
     loop.add_signal_handler(signal.SIGURG, ADAPTERS[sys.argv[1]].jam)
+    loop.add_signal_handler(signal.SIGUSR2, ADAPTERS[sys.argv[1]].time_out_beside_another)
     for ip, adapter in ADAPTERS.items():
         await asyncio.start_server(adapter.serve, ip, 44818)
     await asyncio.Future()

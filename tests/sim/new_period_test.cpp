@@ -265,5 +265,41 @@ TEST(NewPeriod, StockDevicesHaveOneWriterAndStayOnThroughATakeover) {
   }
 }
 
+TEST(NewPeriod, ATakeoverWaitsOnlyUntilTheLastLongerLeaseHasEnded) {
+  constexpr Duration kLong = 600ms;
+  for (const bool dies : {false, true}) {
+    stock::Line line(with_period(stock::setup_of(1, kFirst, {}), kLong), [](World&) {});
+    Change change(line.world);
+    ASSERT_TRUE(change.make());
+    line.world.run_for(5 * kLong);
+    change.turn_back();
+    ASSERT_TRUE(change.make());
+    line.world.run_for(kLong / 2);
+    line.measure_from_now();
+    dies ? line.world.host(0).crash()
+         : line.world.host(0).set_presence(replica::Presence::draining);
+    line.world.run_for(3 * kLong);
+    EXPECT_NE(line.primary(), 0);
+    EXPECT_LE(line.longest_gap(), 3) << dies;
+  }
+}
+
+TEST(NewSettings, AShorterWatchdogCountsFromTheLastReadingOfAStockDevice) {
+  const sim::Setup setup = stock::setup_of(1, kFirst, [](plant::Controller& controller) {
+    controller.io.couplers[stock::kValve].watchdog = 30s;
+  });
+  const auto settings = settings_at(setup.plant.controllers[0], kFirst);
+  settings->couplers[stock::kValve].watchdog = 6 * kFirst;
+  for (const bool is_silent_before : {false, true}) {
+    stock::Line line(with_settings(setup, settings), [](World&) {});
+    line.device(stock::kValve).unheard_by = is_silent_before ? 7 : 0;
+    line.world.run_for(20 * kFirst);
+    ASSERT_TRUE(Change(line.world).make());
+    line.device(stock::kValve).unheard_by = 7;
+    line.world.run_for(9 * kFirst);
+    EXPECT_EQ(line.world.status(0).valid_couplers, only(stock::kMotor));
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -265,6 +265,8 @@ TEST(SafeDevices, ASuccessorFeedsTheSoundUnitsOfAGatewayBeforeItAsksADeadOne) {
 class GrowingLine {
  public:
   static constexpr std::uint32_t kTank = 2;
+  /// The tank again, with other settings.
+  static constexpr std::size_t kTwin = 3;
 
   GrowingLine() {
     world.start_hosts();
@@ -277,7 +279,7 @@ class GrowingLine {
   void ask() {
     std::swap(from_, to_);
     for (std::uint32_t host = 0; host < 3; ++host)
-      world.host(host).install({to_, from_, 3, revision_});
+      world.host(host).install({to_, from_, 4, revision_});
     ++revision_;
     world.run_for(kPeriod);
     const auto prepare = [&](Request& request) {
@@ -290,6 +292,8 @@ class GrowingLine {
     world.host(0).submit({0, prepare, 1s, [](Outcome, const Request&) {}});
   }
   bool has_changed() { return world.status(0).edition == host::edition_of(to_).id; }
+  /// The next change goes to this other program.
+  void aim_at(std::size_t program) { from_ = world.setup().other_programs[program]; }
   void change() {
     ask();
     EXPECT_TRUE(world.run_until([&] { return has_changed(); }, 1s));
@@ -310,10 +314,15 @@ class GrowingLine {
                              .safe_outputs = Bytes(4, 0xEE),
                              .watchdog = 20 * kPeriod});
       io.devices.push_back({.coupler = kTank, .poll = kPeriod});
-      io.added = io.removed = only(kTank);
+      io.couplers.push_back(io.couplers[kTank]);
+      io.couplers[kTwin].status_offset = 5;
+      io.devices.push_back({.coupler = kTwin, .poll = kPeriod});
+      io.devices[kTank].address.port = io.devices[kTwin].address.port = 502;
+      io.added = io.removed = only(kTank) | only(kTwin);
     });
-    setup.other_programs = setup.programs;
+    setup.other_programs = {setup.programs[0], setup.programs[0]};
     setup.other_programs[0].rewired = only(kTank);
+    setup.other_programs[1].rewired = only(kTwin);
     return setup;
   }
 
@@ -353,6 +362,24 @@ TEST(SafeDevices, ARemovedOneThatMissesARequestIsTriedAgain) {
   line.tank().refusals = 30;
   line.world.run_for(3s);
   EXPECT_EQ(line.tank().log.back().outputs, Bytes(4, 0xEE));
+}
+
+TEST(SafeDevices, OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried) {
+  for (const int refusals : {100, INT_MAX}) {
+    GrowingLine line;
+    line.change();
+    line.world.run_for(5 * kPeriod);
+    line.tank().refusals = refusals;
+    line.change();
+    line.aim_at(1);
+    line.change();
+    const StockDevice& twin = line.world.stock()[{1, GrowingLine::kTwin}];
+    ASSERT_TRUE(line.world.run_until([&] { return !twin.log.empty(); }, 11s));
+    const std::pair tried(line.tank().refusals, line.tank().log.size());
+    line.world.run_for(2s);
+    EXPECT_EQ(std::pair(line.tank().refusals, line.tank().log.size()), tried);
+    EXPECT_TRUE(has_bit(line.world.status(0).valid_couplers, GrowingLine::kTwin));
+  }
 }
 
 }  // namespace

@@ -131,6 +131,7 @@ class Line {
     return is_free;
   }
 
+  void measure_from_now() { since_ = world.now(); }
   /// In periods, between two new values at either device. A safe value counts as for ever.
   double longest_gap() {
     Duration longest{};

@@ -54,11 +54,14 @@ bool take_up(IoMap& io, const IoMap& old, const IoMap& described, std::size_t in
       described.is_direct()
           ? all
           : segment_at(io, described.segments[described.segment_of(index)].address).couplers;
-  for (const std::size_t number : Bits(neighbours & old.all())) {
-    if (!is_unchanged(old, number, described, index)) continue;
-    io.couplers[number].name = described.couplers[index].name;
-    io.removed &= ~only(number);
-    return true;
+  // A removed one may have the same settings as the one that runs.
+  for (const CouplerSet& among : {old.in_use(), old.removed}) {
+    for (const std::size_t number : Bits(neighbours & among)) {
+      if (!is_unchanged(old, number, described, index)) continue;
+      io.couplers[number].name = described.couplers[index].name;
+      io.removed &= ~only(number);
+      return true;
+    }
   }
   const std::size_t number = io.couplers.size();
   if (number == numbers_for(described)) return false;

@@ -76,6 +76,7 @@ void Driver::await(device::Waits& waits) const {
   if (lease_ == Instant::min() || has_left()) return;
   if (session_) return session_->await(waits);
   proof_.await(waits);
+  if (calls_roll()) roll_call_->await(waits);
   if (!link_ && inherited_.consumer == 0) return waits.at_leisure(paused_until_);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
@@ -114,6 +115,7 @@ void Driver::work(device::Waits& waits, Instant now) {
         : link_->ear ? "it takes the connection, but its multicast inputs do not come here"
                      : "it takes the connection, but no inputs come to UDP port 2222");
   }
+  if (calls_roll() && !call_roll(waits, now)) return;
   proof_.step(waits, now);
   if (now >= link_->announce_at) {
     // An announcement can be lost, and so can an adapter. Each wait is twice the last.
@@ -152,7 +154,7 @@ void Driver::begin(device::Waits& waits, Instant now) {
         "its connection is another host's, since its 'originator' is \"host\"");
   }
   link_up(inherited_, watchdog_, Duration(), now);
-  link_->lag.inherit(watchdog_ + Lag::kSlack, now);
+  link_->lag.doubt(now);
   proof_.inherit(inherited_.is_unproven == 0, first_timeout(), now);
   inherited_ = {};
   link_->knows_input_number = link_->has_run = link_->has_had_inputs = true;
@@ -179,7 +181,21 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
     ++dropped_;
     throw std::runtime_error("its answer is not EtherNet/IP, or is to another request");
   }
-  const auto& [output_id, input_id, output_interval, input_interval, port, inputs_to] = reply.grant;
+  take_grant(reply.grant, delay, now);
+}
+
+bool Driver::call_roll(device::Waits& waits, Instant now) {
+  roll_call_->want(link_->clear_from);
+  const std::optional<Reply> reply = roll_call_->step(waits, lease_, now);
+  if (!reply) return true;
+  const Duration delay = roll_call_->quickest();
+  fail("its connection has ended, though its multicast inputs go on", now);
+  take_grant(reply->grant, delay, now);
+  return false;
+}
+
+void Driver::take_grant(const Grant& grant, Duration delay, Instant now) {
+  const auto& [output_id, input_id, output_interval, input_interval, port, inputs_to] = grant;
   if (terms_.multicast && (!is_multicast(inputs_to) || inputs_to.port != kIoPort))
     throw std::runtime_error("it names no multicast group at UDP port 2222: leave out 'multicast'");
   // The first would shorten its timeout.
@@ -214,13 +230,15 @@ void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, In
   link_->contested_until = now + watchdog_;
   reading_.is_seamless = false;
   silent_since_ = now + legacy.input_interval_us * 1us;
-  if (is_multicast({legacy.consumer}))
-    link_->ear = station_->station().ear_for(adapter_.ip, legacy.consumer, watchdog_, now);
+  if (!is_multicast({legacy.consumer})) return;
+  link_->ear = station_->station().ear_for(adapter_.ip, legacy.consumer, watchdog_, now);
+  if (!safe_.empty()) roll_call_.emplace(filters_, adapter_, station_->ip(), terms_, now);
 }
 
 void Driver::link_down() {
   stations_.outbox.withdraw(*this);
   link_.reset();
+  roll_call_.reset();
   proof_.end();
   if (station_) station_->close();
 }
@@ -275,7 +293,7 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   if (inputs.is_idle) return listener_.on_state("absent: it marks its inputs as idle");
   link_->has_had_inputs = true;
   link_->readings = std::min(link_->readings + 1, kReadingsToReturn);
-  if (proof_.note_inputs(link_->heard_after)) link_->may_hold = 0;
+  if (proof_.note_inputs(link_->heard_after, open_at())) link_->may_hold = 0;
   link_->lag.judge(adapter_.ip, watchdog_, now);
   // No packet in run mode can prove one that is only read until a deploy has added it.
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
@@ -284,10 +302,10 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   if (reading_.steady) proof_.note_service();
   reading_.began = std::min({link_->heard_after, now - link_->lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
-  reading_.is_unconfirmed = link_->may_be_on();
+  reading_.is_unconfirmed = may_be_on();
   // That is as good as a new connection. To be sure of safe values may take 12.5 s more, for which
   // a second trip or a takeover would otherwise keep the line standing.
-  if (link_->heard_after >= link_->clear_from) reading_.is_reopened = true;
+  if (open_at() >= link_->clear_from) reading_.is_reopened = true;
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
   listener_.on_reading(reading_);
   if (link_->readings == kReadingsToReturn) tell_of_service(now);
@@ -345,7 +363,7 @@ void Driver::on_sent(Instant ended) {
 void Driver::fail(const std::string& cause, Instant now) {
   // A host that cannot have the address leaves the connection to one that can.
   const bool was_connected = link_ || (station_ && std::exchange(inherited_, {}).consumer != 0);
-  if (link_) may_hold_ = link_->may_be_on();
+  if (link_) may_hold_ = may_be_on();
   session_.reset();
   link_down();
   // The adapter is free once the old connection has timed out.

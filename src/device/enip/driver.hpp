@@ -4,7 +4,7 @@
 #include "device/driver.hpp"
 #include "device/enip/proof.hpp"
 #include "device/enip/queue_watch.hpp"
-#include "device/enip/session.hpp"
+#include "device/enip/roll_call.hpp"
 #include "device/enip/station.hpp"
 
 namespace vplc::enip {
@@ -79,10 +79,8 @@ class Driver final : public device::Driver, device::Row {
     /// All is well, and the listener has been told so.
     bool is_settled = false;
     int safe_packets = 0;
-    /// Inputs that come after this show that the adapter has none of the program's outputs.
+    /// If it is still open then, the adapter has none of the program's outputs.
     Instant clear_from = Instant::min();
-
-    [[nodiscard]] bool may_be_on() const { return may_hold != 0 || heard_after < clear_from; }
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
@@ -93,9 +91,21 @@ class Driver final : public device::Driver, device::Row {
   /// It counts the intervals that the adapter has granted.
   [[nodiscard]] Duration granted_timeout() const;
   [[nodiscard]] Duration first_timeout() const;
+  /// The link is known to have been open at that time.
+  [[nodiscard]] Instant open_at() const {
+    return roll_call_ ? roll_call_->open_at() : link_->heard_after;
+  }
+  /// A trial ends the connection on purpose.
+  [[nodiscard]] bool calls_roll() const { return roll_call_ && !proof_.is_on_trial(); }
+  [[nodiscard]] bool may_be_on() const {
+    return link_->may_hold != 0 || open_at() < link_->clear_from;
+  }
   void work(device::Waits& waits, Instant now);
   void begin(device::Waits& waits, Instant now);
   void follow_session(device::Waits& waits, Instant now);
+  void take_grant(const Grant& grant, Duration delay, Instant now);
+  /// False if the link has ended.
+  bool call_roll(device::Waits& waits, Instant now);
   /// Its inputs are known to have that `delay`.
   void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
   void link_down();
@@ -124,6 +134,8 @@ class Driver final : public device::Driver, device::Row {
   /// It has at most one of these two.
   std::optional<Session> session_;
   std::optional<Link> link_;
+  /// For a link that has outputs, and whose inputs go to a group.
+  std::optional<RollCall> roll_call_;
   Instant paused_until_ = Instant::min();
   /// Until then it tries to open a connection every RPI.
   Instant eager_until_ = Instant::min();

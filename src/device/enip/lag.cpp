@@ -13,22 +13,22 @@ constexpr Duration kLeastBetweenPings = 25ms;
 constexpr Duration kMostBetweenPings = 250ms;
 constexpr int kPingsPerSilence = 32;
 constexpr Duration kLongestSilence = 10s;
+constexpr Duration kUnknown = 24h;
 /// No sound connection outlasts so many lost packets.
 constexpr std::uint32_t kMostStep = 1U << 20U;
 
 }  // namespace
 
-void Lag::inherit(Duration most, Instant now) {
-  behind_ = most;
+void Lag::doubt(Instant now) {
+  behind_ = kUnknown;
   // A takeover has enough to do.
-  asked_at_ = now + kMostBetweenPings;
+  if (excess() == Duration()) asked_at_ = now + kMostBetweenPings;
 }
 
 void Lag::note(std::uint32_t step, Instant now) {
   const Instant last = std::exchange(came_at_, now);
   if (last == kNever) return;
   behind_ = std::max(behind_ + (now - last) - interval_ * std::min(step, kMostStep), Duration());
-  shown_ = std::min(shown_, behind_);
 }
 
 bool Lag::is_suspect() const {
@@ -46,7 +46,7 @@ bool Lag::take_turn(Instant now) {
 }
 
 void Lag::hear(Duration least, Duration most, Instant now) {
-  behind_ = std::min(behind_, most);
+  behind_ = std::min(std::max(behind_, shown_), most);
   // One late answer may be this machine's own stall, between the clock and the ping.
   shown_ = std::min({behind_, least, std::exchange(last_trip_, least)});
   heard_at_ = now;

@@ -1,7 +1,8 @@
 // Inputs carry no time, but are numbered and sent at a known interval. If they fall behind that,
 // either they wait in a queue or the adapter's timer is slow. The answer to a ping waits in the
 // same queue, and so comes with the inputs that are as late. Only such an answer makes inputs old:
-// a ping that gets none shows nothing. See journal/evidence-from-devices.md.
+// a ping that gets none shows nothing. And only a round trip makes them young again, since the
+// adapter's timer may be fast. See journal/evidence-from-devices.md.
 #pragma once
 
 #include "base/time.hpp"
@@ -18,8 +19,8 @@ class Lag {
   Lag(Duration interval, Duration known, Instant now)
       : interval_(interval), behind_(known), shown_(known), last_trip_(known), heard_at_(now) {}
 
-  /// Under another host they may have fallen behind by so much.
-  void inherit(Duration most, Instant now);
+  /// The numbers cannot tell how far behind they were before the first came here. So a ping must.
+  void doubt(Instant now);
   /// Inputs have come, whose number is so much above that of the last.
   void note(std::uint32_t step, Instant now);
   [[nodiscard]] bool is_suspect() const;
@@ -27,6 +28,10 @@ class Lag {
   bool take_turn(Instant now);
   /// A ping has been answered, in a time between these two.
   void hear(Duration least, Duration most, Instant now);
+
+  /// Another request has been answered in that time. That can only lower the delay, since the
+  /// device may have been slow over it.
+  void limit(Duration trip) { shown_ = std::min(shown_, trip); }
 
   /// The newest inputs count as so much older than they seem.
   [[nodiscard]] Duration excess() const { return std::max(shown_ - kSlack, Duration()); }

@@ -35,6 +35,7 @@ constexpr U16 kScheduledPointToPoint = 0x4800;
 constexpr U16 kScheduledMulticast = 0x2800;
 constexpr U8 kCyclicClass1 = 1;
 constexpr U16 kDuplicate = 0x0100;
+constexpr U16 kOwnershipConflict = 0x0106;
 /// The project has no vendor number.
 constexpr U16 kVendor = 0xFFFE;
 constexpr U32 kOriginator = 0x7670'6C63;
@@ -121,7 +122,8 @@ Reply read_response(Reader message, U32 session, U16 serial) {
             session,
             {},
             describe(refusal),
-            status == 1 && refusal.extended == kDuplicate};
+            status == 1 && refusal.extended == kDuplicate,
+            status == 1 && refusal.extended == kOwnershipConflict};
   }
   Grant grant{message.next<U32>(), message.next<U32>()};
   message.expect(serial, kVendor, kOriginator);

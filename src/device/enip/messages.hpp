@@ -40,6 +40,8 @@ struct Reply {
   std::string cause{};
   /// It is refused because a connection with this `serial` is open.
   bool is_duplicate = false;
+  /// It is refused because another connection owns the outputs.
+  bool has_other_owner = false;
 };
 
 Bytes register_session();

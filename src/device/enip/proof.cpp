@@ -75,9 +75,9 @@ void Proof::note_packet(bool drives, Instant now) {
   if (inquires_) ask_at_ = now + kLeastBetweenQuestions;
 }
 
-bool Proof::note_inputs(Instant after) {
+bool Proof::note_inputs(Instant after, Instant open_at) {
   if (after >= trial_ends_at_) trial_ends_at_ = kNever;
-  if (after < proven_at_) return false;
+  if (open_at < proven_at_) return false;
   standing_ = Standing::proven;
   end();
   return true;

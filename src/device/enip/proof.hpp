@@ -36,8 +36,9 @@ class Proof {
   }
   /// A packet has left in run mode. It `drives` if it had the program's outputs.
   void note_packet(bool drives, Instant now);
-  /// Whether inputs that came after that time show that the connection has had a packet.
-  bool note_inputs(Instant after);
+  /// Inputs have come `after` that time, and the connection is known to have been `open_at` this.
+  /// Returns whether that shows that it has had a packet.
+  bool note_inputs(Instant after, Instant open_at);
   void await(device::Waits& waits) const;
   void step(device::Waits& waits, Instant now);
 

@@ -56,7 +56,10 @@ void Driver::order(const device::Orders& orders) {
   debt_.set_watchdog(watchdog_);
   debt_.set_own_watchdog(orders.own_watchdog);
   if (drives || !orders.may_have_rival) rivals_.forget();
-  if (user_) user_->reconnect_after(time_to_reconnect());
+  if (user_) {
+    user_->set_timeout(timeout());
+    user_->reconnect_after(time_to_reconnect());
+  }
   const auto* exchange = std::get_if<Exchange>(&job_);
   if (!drives && exchange != nullptr && exchange->until() != kNever) user_->withdraw();
 }
@@ -86,6 +89,10 @@ Instant Driver::next_job_at() const {
   if (recovery_.is_due && orders_.writing == Writing::safe)
     return recovery_.quiet == Duration() ? Instant::min() : paused_until_;
   return std::max(exchange_at_, paused_until_);
+}
+
+Duration Driver::timeout() const {
+  return std::max(orders_.watchdog, kShortestTimeout);
 }
 
 Duration Driver::time_to_reconnect() const {
@@ -149,7 +156,7 @@ void Driver::begin_job(Instant now) {
         now + (orders_.watchdog < watchdog_ ? std::min(poll, orders_.watchdog / kPollsPerWatchdog)
                                             : poll);
   }
-  if (user_) user_->set_patience(watchdog_ / kWaitsPerWatchdog);
+  if (user_) user_->set_patience(orders_.watchdog / kWaitsPerWatchdog);
   go_on(now);
 }
 
@@ -172,9 +179,8 @@ void Driver::go_on(Instant now) {
 
 void Driver::ask(Request request, Instant until, Instant now) {
   if (!user_) {
-    user_ = std::make_unique<Line::User>(lines_, device_.address, device_.unit,
-                                         std::max(watchdog_, kShortestTimeout), now);
-    user_->set_patience(watchdog_ / kWaitsPerWatchdog);
+    user_ = std::make_unique<Line::User>(lines_, device_.address, device_.unit, timeout(), now);
+    user_->set_patience(orders_.watchdog / kWaitsPerWatchdog);
     user_->lease(lease_);
   }
   request_ = std::move(request);
@@ -228,8 +234,9 @@ void Driver::fail(const Outcome& outcome, Instant now) {
   recovery_ = {.is_due = true, .cause = outcome.cause, .was_only_late = is_late};
   listener_.on_failure(outcome.kind != Outcome::unconnected);
   const bool drives = orders_.writing == Writing::outputs;
-  paused_until_ = now + (drives ? std::min(watchdog_ / kConnectionsPerWatchdog, kReconnectAfter)
-                                : kReconnectAfter);
+  paused_until_ =
+      now + (drives ? std::min(orders_.watchdog / kConnectionsPerWatchdog, kReconnectAfter)
+                    : kReconnectAfter);
   if (orders_.writing != Writing::safe) listener_.on_state("absent: " + outcome.cause);
 }
 

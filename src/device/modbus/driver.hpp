@@ -52,6 +52,7 @@ class Driver final : public device::Driver {
   /// by then.
   [[nodiscard]] Instant connect_by() const;
   [[nodiscard]] Instant next_job_at() const;
+  [[nodiscard]] Duration timeout() const;
   /// For Line::User::reconnect_after.
   [[nodiscard]] Duration time_to_reconnect() const;
   void begin_job(Instant now);
@@ -69,8 +70,7 @@ class Driver final : public device::Driver {
   Lines& lines_;
   const DeviceMap device_;
   const Bytes safe_;
-  /// As described. Orders may have a shorter one.
-  /// The longest that it has had.
+  /// The longest that it has had, which the device's own is longer than. Orders have the present.
   Duration watchdog_;
   device::Listener& listener_;
   device::Orders orders_;

@@ -40,6 +40,8 @@ class Line {
     /// once the device's TCP shows that this has left, or the device could carry that request out
     /// after a newer one. It looks for that after a few of these times.
     void reconnect_after(Duration time) { reconnect_after_ = time; }
+    /// It holds for a request that is under way too.
+    void set_timeout(Duration timeout) { timeout_ = timeout; }
     /// As device::Driver::lease.
     void lease(Instant until);
     /// Begins a request, of a function code with its data. If that has not arrived by `until`, the

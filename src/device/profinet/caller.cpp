@@ -77,9 +77,11 @@ std::optional<Answer> Caller::step(device::Waits& waits, Instant lease, Instant 
     if (!outcome.reply.empty()) send(outcome.reply, kProfinetPort, lease);
     if (!outcome.answer) continue;
     call_.reset();
+    last_trip_ = now - first_sent_at_;
     return std::move(outcome.answer);
   }
   if (!call_ || now < send_at_) return std::nullopt;
+  if (tries_ == 0) first_sent_at_ = now;
   if (tries_++ == kMostTries) {
     throw std::runtime_error(
         "it answers to its name, but no answer to a call comes to UDP port 34964");

@@ -16,6 +16,8 @@ class Caller {
   /// The next step sends it.
   void call(Operation operation, const Bytes& blocks);
   [[nodiscard]] bool is_calling() const { return call_.has_value(); }
+  /// From the first try of the last call that was answered, to that answer.
+  [[nodiscard]] Duration last_trip() const { return last_trip_; }
   /// From now on it answers the station's word that this connection is ready.
   void expect_ready(const Offer& offer) { offer_ = offer; }
   /// That word, as `difference_in` gives it. One with a difference gets no answer.
@@ -36,6 +38,8 @@ class Caller {
   std::optional<Call> call_;
   Instant send_at_ = kNever;
   int tries_ = 0;
+  Instant first_sent_at_;
+  Duration last_trip_{};
   std::optional<Offer> offer_;
   std::optional<std::string> readiness_;
 };

@@ -129,7 +129,7 @@ void Driver::inherit(Instant now) {
   user_.emplace(*ports_.last_towards(ip_, station_.controller_mac).port,
                 static_cast<device::Row&>(*this), now);
   user_->listen_to(mac_);
-  link_up(std::exchange(inherited_, {}), watchdog_, now);
+  link_up(std::exchange(inherited_, {}), watchdog_, Duration(), now);
   link_->reports.inherit(link_->may_have_diagnoses != 0);
   link_->is_ready = link_->has_run = link_->may_serve = true;
   link_->announce_at = link_->inputs_owed_from = link_->receipts_owed_from = now;
@@ -139,7 +139,7 @@ void Driver::inherit(Instant now) {
 
 void Driver::follow_start_up(device::Waits& waits, Instant now) {
   try {
-    start_up_->step(waits, lease_, now);
+    if (start_up_->step(waits, lease_, now) && link_) link_->lag.limit(start_up_->last_trip());
   } catch (const std::runtime_error&) {
     take_grant(now);  // So that the failure ends it.
     throw;
@@ -171,19 +171,19 @@ void Driver::take_grant(Instant now) {
            .station = mac_,
            .counter_step = counter_step,
            .alarm_end = grant->alarm_end},
-          kPatienceForFirstInputs, now);
+          kPatienceForFirstInputs, start_up_->last_trip(), now);
   // Its fault action may be to hold the outputs of an earlier connection.
   if (!orders_.may_be_on || safe_.empty()) link_->clear_from = Instant::min();
   reading_.is_reopened = true;
 }
 
-void Driver::link_up(const Legacy& legacy, Duration patience, Instant now) {
+void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now) {
   link_.emplace(
-      Link{legacy, Reports(station_, ip_), enip::QueueWatch(kTick, Duration(), now),
+      Link{legacy, Reports(station_, ip_), enip::QueueWatch(kTick, delay, now),
            blank_outputs(legacy.station, station_.controller_mac, legacy.output_id, outputs_), now,
            now + patience, now, now + watchdog_});
   // They may have waited in a queue from the first.
-  link_->lag.inherit(watchdog_ + enip::Lag::kSlack, now);
+  link_->lag.doubt(now);
   reading_.written = Writing::nothing;
   silent_since_ = now + station_.cycle;
 }
@@ -239,6 +239,8 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
   }
   link_->fails_at = now + (link_->is_ready ? watchdog_ : kPatienceForFirstInputs);
   try {
+    // A queue may form while the station gets ready.
+    link_->lag.judge(ip_, watchdog_, now);
     if (link_->is_ready) take(*inputs, now);
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
@@ -271,7 +273,6 @@ std::string Driver::fault_in(const Inputs& inputs, Instant now) const {
 
 void Driver::take(const Inputs& inputs, Instant now) {
   Link& link = *link_;
-  link.lag.judge(ip_, watchdog_, now);
   link.reports.note_problem(inputs.has_problem);
   const bool takes_outputs = inputs.bad_consumer == nullptr;
   if (takes_outputs && link.has_run) link.receipts_owed_from = Instant::min();

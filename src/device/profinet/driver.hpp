@@ -99,7 +99,8 @@ class Driver final : public device::Driver, device::Row {
   void inherit(Instant now);
   void follow_start_up(device::Waits& waits, Instant now);
   void take_grant(Instant now);
-  void link_up(const Legacy& legacy, Duration patience, Instant now);
+  /// Its inputs count as `delay` late until a round trip is quicker.
+  void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
   void tend_link(device::Waits& waits, Instant now);
   void link_down();
   bool on_frame(const device::Frame& frame, Instant after, Instant now) override;

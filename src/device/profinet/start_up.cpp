@@ -47,15 +47,17 @@ bool StartUp::is_overdue(Instant now) const {
   return ended_at_ <= now - kUsualReadiness;
 }
 
-void StartUp::step(device::Waits& waits, Instant lease, Instant now) {
-  if (const std::optional<Answer> answer = caller_.step(waits, lease, now)) take(*answer, now);
-  if (ended_at_ == kNever) return;
+bool StartUp::step(device::Waits& waits, Instant lease, Instant now) {
+  const std::optional<Answer> answer = caller_.step(waits, lease, now);
+  if (answer) take(*answer, now);
+  if (ended_at_ == kNever) return answer.has_value();
   if (const std::optional<std::string>& difference = caller_.readiness()) {
     refuse_any(*difference);
     is_ready_ = true;
   } else if (now >= ended_at_ + kLongestReadiness) {
     throw std::runtime_error("it has not said that it is ready");
   }
+  return answer.has_value();
 }
 
 void StartUp::take_grant(const Answer& answer) {

@@ -13,11 +13,14 @@ class StartUp {
 
   void await(device::Waits& waits) const;
   /// Throws any obstacle as a std::runtime_error, and may have had a grant by then.
-  void step(device::Waits& waits, Instant lease, Instant now);
+  /// Returns whether a call has been answered.
+  bool step(device::Waits& waits, Instant lease, Instant now);
 
   [[nodiscard]] const Offer& offer() const { return offer_; }
   /// From then on the station has a connection, and needs cyclic frames.
   [[nodiscard]] const std::optional<Grant>& grant() const { return grant_; }
+  /// As Caller::last_trip.
+  [[nodiscard]] Duration last_trip() const { return caller_.last_trip(); }
   /// It is the one described, and has its parameters.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   /// It has been slow to say so.

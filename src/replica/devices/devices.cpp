@@ -27,8 +27,20 @@ constexpr int kStepsPerPeriod = 8;
 constexpr int kOverrunsToHalt = 3;
 
 std::uint16_t steps_until(Instant time, Instant from, const Context& context) {
-  return std::min<std::int64_t>((time - from) / (context.spec.period / kStepsPerPeriod) + 1,
-                                UINT16_MAX);
+  return std::clamp<std::int64_t>((time - from) / (context.spec.period / kStepsPerPeriod) + 1, 1,
+                                  UINT16_MAX);
+}
+
+/// The other numbers that the device has had, or has got since it was removed.
+CouplerSet twins_of(const IoMap& io, const DeviceMap& device) {
+  CouplerSet twins = 0;
+  for (const DeviceMap& other : io.devices) {
+    const bool is_same_station =
+        device.profinet && other.profinet && device.profinet->name == other.profinet->name;
+    if (is_same_station || (device.address.port != 0 && device.is_same_unit(other)))
+      twins |= only(other.coupler);
+  }
+  return twins & ~only(device.coupler);
 }
 
 }  // namespace
@@ -51,6 +63,8 @@ void Devices::reserve() {
                                 .watchdog = map.watchdog,
                                 .lease_length = Lease::length(orders_.period)}});
   }
+  for (const DeviceMap& device : io.devices)
+    orders_.devices[device.coupler].twins = twins_of(io, device);
 }
 
 void Devices::follow_settings() {
@@ -61,7 +75,9 @@ void Devices::follow_settings() {
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     device::Orders& orders = orders_.devices[number].orders;
     const Duration watchdog = io.couplers[number].watchdog;
-    if (has_bit(valid_, number) && watchdog > orders.watchdog)
+    // It counts from the last reading.
+    if (seen_[number].stale_at != Instant::min() &&
+        (has_bit(valid_, number) || watchdog < orders.watchdog))
       seen_[number].stale_at += watchdog - orders.watchdog;
     orders.watchdog = watchdog;
     orders.poll = io.device_of(number)->poll;
@@ -355,8 +371,8 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
     record.is_driven = drives ? 1 : 0;
     record.may_be_on |= record.is_driven;
     if (drives) seen.safe_from = kNever;
-    if (!has_bit(in_use_, number) &&
-        (was_sent_safe(number) || scan.began - kLastAttempt >= seen.stale_at))
+    if (!has_bit(in_use_, number) && record.may_be_on != 0 &&
+        !stays_owed(image, number, scan.began))
       record.may_be_on = 0;
     if (scan.ran && is_valid) record.unseen = record.news = 0;
     if (seen.report != &kNoReport) record.memory = seen.report->memory;
@@ -385,6 +401,14 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
             ledger.final != 0 && is_stopped && locked(ledger) == 0 ? permit() : 0);
 }
 
+bool Devices::stays_owed(const Image& image, std::size_t removed, Instant now) const {
+  // Only a primary of release 0.8.0 lets a successor serve before the removed one has gone.
+  for (const std::size_t twin : Bits(orders_.devices[removed].twins & in_use_)) {
+    if (image.valid_for(twin) > 0) return false;
+  }
+  return !was_sent_safe(removed) && now - kLastAttempt < seen_[removed].stale_at;
+}
+
 void Devices::note_trip(std::uint8_t number, const ScanFacts& scan) {
   context_.activity.note_trip(number);
   if (Observer* const observer = context_.services.observer)
@@ -403,8 +427,11 @@ std::uint64_t Devices::permit() const {
 
 void Devices::on_held(ScanId scan, const Ledger& ledger) {
   is_final_ = ledger.final != 0;
+  lease_.hold(scan,
+              std::exchange(run_from_, ledger.run_from) == ledger.run_from &&
+                  wire::seat_of(scan.epoch) != context_.spec.seat,
+              context_.now());
   if (lease_.is_own(scan)) return;
-  lease_.take(context_.now());
   ending_since_ = lease_ends_at_ = kNever;
   if (std::exchange(has_scanned_, false)) end_term();
   watch_for_reboots(ledger);
@@ -460,11 +487,15 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
     if (is_short) overran_at_ = now;
   }
   orders_.served = in_use_ | joining_;
+  // An address has one driver, so a device that is added again waits until its removed self has had
+  // its safe values.
+  CouplerSet waiting = 0;
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     const DeviceRecord& record = ledger.devices[number];
     Seen& seen = seen_[number];
-    auto& [orders, failures, inherited, way, ip, group] = orders_.devices[number];
+    auto& [orders, failures, inherited, way, ip, group, twins] = orders_.devices[number];
     if (record.may_be_on != 0) orders_.served |= only(number);
+    if (record.may_be_on != 0 && !has_bit(in_use_, number)) waiting |= twins & (in_use_ | joining_);
     const bool writes = has_bit(in_use_, number) || record.may_be_on != 0;
     orders.writing = record.is_driven != 0 ? Writing::outputs
                      : writes              ? Writing::safe
@@ -488,7 +519,7 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
         image.program().subspan(area.offset + begin, std::min(wanted.end(), area.size) - begin),
         orders.outputs.data());
   }
-  orders_.served &= ~deferred_;
+  orders_.served &= ~(deferred_ | waiting);
   // Safe values wait for nothing, and neither do a successor's first outputs.
   const bool is_first = std::exchange(orders_.cycle, scan.cycle) == 0;
   // A death just before the outputs costs the rest of this period, the next, and the time to notice

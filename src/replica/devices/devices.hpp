@@ -3,6 +3,7 @@
 //    a successor knows of every trip and lock that a device has seen.
 //  - The port has no lease but that of lease.hpp, and writes nothing before that allows.
 //  - Outputs expire a `watchdog` after the device last took any, whichever copy sent those.
+//  - A device has one driver, whatever numbers it has had.
 //  - Only a scan gives a lease. So whatever would end the leases first halts the program, and scans
 //    go on until no device is owed its safe values.
 #pragma once
@@ -115,6 +116,8 @@ class Devices {
   [[nodiscard]] CouplerSet unsafe(const Ledger& ledger) const;
   /// Those of them that are worth waiting for.
   [[nodiscard]] CouplerSet owed(const Ledger& ledger, Instant now) const;
+  /// Whether a removed device that may be on is still to be sent its safe values.
+  [[nodiscard]] bool stays_owed(const Image& image, std::size_t removed, Instant now) const;
   [[nodiscard]] bool is_ending() const {
     return ending_since_ != kNever || lease_ends_at_ != kNever;
   }
@@ -131,6 +134,8 @@ class Devices {
   std::unique_ptr<DevicePort> port_;
   PortOrders orders_{.period = context_.spec.period, .term = 1};
   Lease lease_;
+  /// Ledger::run_from of the held scan.
+  wire::Cycle run_from_ = 0;
   /// The scans of the last few orders, by their cycles.
   std::array<ScanId, 4> ordered_{};
   std::vector<Seen> seen_;

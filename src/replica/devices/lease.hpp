@@ -2,7 +2,9 @@
 // one place where safety rests on the rates of clocks. spec/lease has the model.
 //
 // Whoever takes over holds every secure scan, and took it after it began. So it knows by its own
-// clock when the last lease of any other copy has ended.
+// clock when the last lease of any other copy has ended. After a change to a shorter period, a copy
+// that has followed the change knows when the last of the longer leases ends. Any other copy must
+// allow for a longer one from the last scan that it took.
 #pragma once
 
 #include <utility>
@@ -18,7 +20,8 @@ class Lease {
   /// It holds from the held scan on. Leases of other copies may still be of the `longest`.
   void set_period(Duration period, Duration longest) {
     length_ = length(period);
-    wait_ = length(longest) + margin(longest);
+    margin_ = margin(period);
+    longest_wait_ = length(longest) + margin(longest);
   }
 
   static Duration length(Duration period) { return period * 23 / 20; }
@@ -33,11 +36,22 @@ class Lease {
   [[nodiscard]] bool is_own(ScanId scan) const { return scan == own_; }
   /// The scan is secure. False if that gives nothing new.
   bool renew(ScanId scan) {
+    secure_ = scan;
     return is_own(scan) && std::exchange(until_, began_ + length_) != began_ + length_;
   }
-  /// It has just taken a scan from another copy, or from its disk.
-  void take(Instant now) {
-    writes_from_ = now + wait_;
+  /// The copy now holds this scan. If it is not its own, it has just taken it from another copy, or
+  /// from its disk. It `is_from_a_peer` only if another seat has made it, in the same run.
+  void hold(ScanId scan, bool is_from_a_peer, Instant now) {
+    // Another epoch may go on from a scan that this copy never had, unless its last was secure.
+    const bool has_followed =
+        scan.cycle == held_.cycle + 1 && (scan.epoch == held_.epoch || held_ == secure_);
+    held_ = scan;
+    const Instant latest = now + longest_wait_;
+    all_end_ = is_own(scan) || (has_followed && is_from_a_peer)
+                   ? std::min(std::max(all_end_, now + length_ + margin_), latest)
+                   : latest;
+    if (is_own(scan)) return;
+    writes_from_ = all_end_;
     own_ = {};
     until_ = Instant::min();
   }
@@ -48,7 +62,12 @@ class Lease {
 
  private:
   Duration length_{};
-  Duration wait_{};
+  Duration margin_{};
+  Duration longest_wait_{};
+  ScanId held_;
+  ScanId secure_;
+  /// By then the leases of all scans up to the held one have ended, with their margins.
+  Instant all_end_ = kNever;
   ScanId own_;
   Instant began_;
   Instant until_ = Instant::min();

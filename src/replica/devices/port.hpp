@@ -19,6 +19,8 @@ struct DeviceOrder {
   std::uint32_t ip = 0;
   /// Unless 0, a seat that does not drive the device listens to it in this multicast group.
   std::uint32_t group = 0;
+  /// The other numbers of the same device. It gets no driver while any of those has one.
+  CouplerSet twins = 0;
 };
 
 struct PortOrders {

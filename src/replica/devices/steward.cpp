@@ -41,6 +41,9 @@ void Steward::renew(Charge& charge, Instant now) {
     charge.driver->vouch(orders_.vouched_from, now);
   if (charge.is_held || charge.reconnects_at != kNever || now >= orders_.lease) return;
   if (!charge.driver) {
+    for (const std::size_t twin : Bits(orders_.devices[charge.number].twins)) {
+      if (charges_[twin].driver) return;
+    }
     charge.driver = outside_.make_driver(*orders_.io, charge.number, charge,
                                          orders_.devices[charge.number].inherited);
     // Inputs that wait unread at a handover are lost, with their pulses.

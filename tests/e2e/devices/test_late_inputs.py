@@ -1,8 +1,11 @@
-"""An adapter's inputs come in order, but ever later."""
+"""The inputs of an adapter or station come in order, but late."""
 
+import pathlib
 import subprocess
 
 from adapter_line import AdapterLine
+from devices import test_profinet
+from plant_case import PlantCase
 
 
 class Queue(AdapterLine):
@@ -20,6 +23,23 @@ class Queue(AdapterLine):
         self.queue(*"del dev io root".split())
         self.wait_until_whole()
         self.reset_motor()
+
+
+class QueuedStation(test_profinet.Stations):
+    described = present = test_profinet.station_table(0)
+
+    def describe_controllers(self):
+        return super().describe_controllers().replace("1800ms", "700ms")
+
+    def test_a_new_connection_does_not_put_it_into_service(self):
+        with self.unplugged("cabinet", "io"):
+            self.wait_for(self.silent, "the trip")
+            self.wait_for_alarm("no station on io answers")
+            before = len(self.frames())
+            PlantCase.start_device_program(self, *self.switch.enter, "python3",
+                                           pathlib.Path(__file__).parents[1] / "delay_line.py", "1")
+            self.wait_for_alarm("wait in a queue")
+            self.assertEqual([each for each in self.frames()[before:] if each["count"]], [])
 
 
 class SlowTimer(AdapterLine):

@@ -60,6 +60,12 @@ class Overheard(test_firewall.Firewall):
         self.assert_all_are_counted()
         self.assertEqual(disorder_in(self.logs["motor"]()), [])
 
+    def test_its_inputs_do_not_pass_for_a_connection_that_has_ended(self):
+        self.reset_motor()
+        self.motor.send_signal(signal.SIGUSR2)
+        self.wait_for(lambda: self.status_of("line").get("locked_couplers"), "the trip")
+        self.reset_motor()
+
     def test_a_standby_that_does_not_hear_it_is_replaced(self):
         primary, standby = self.hosts_of_copies("line")
         (third,) = set(HOSTS) - {primary, standby}

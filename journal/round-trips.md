@@ -1,0 +1,35 @@
+# Round trips as proof of a device
+
+Arriving inputs passed for proof that a connection was open and that its inputs were fresh. Model testers broke both.
+
+## Whether a multicast adapter's connection is open
+
+[Its inputs go on for any scanner.](bugs/multicast-hides-a-dead-connection.md)
+
+| Option | Why not, or why |
+|---|---|
+| A new connection after any long pause in sending | It covers a stall, but not lost packets |
+| The status in ListIdentity | OpENer's stays at "run" for good, and it may be another owner's |
+| The Connection object's attributes | Adapters need not have them |
+| A Forward_Open that is faulty on purpose | Adapters may name the fault before they look for a duplicate |
+| The same Forward_Open again | Chosen. An open connection gives "duplicate", on which replacing a connection already relies. If it has ended, the answer is the new connection |
+
+It costs each multicast adapter that has outputs one short TCP session a second, in the thread's leisure, and the adapter may count the refusals.
+An adapter that answers nothing three times in a row trips. One that only has no room for a session does not, and is not called safe meanwhile.
+If the answer that opens a new connection is lost, that one passes for the old until it times out, after 10 s.
+
+## The age of inputs
+
+The numbers of packets [capped and lowered the delay](bugs/queued-station-serves-on-old-inputs.md) that pings had shown. Now they only ask for a ping, and bound by how much one may raise the delay.
+An inherited connection, and any of a station, has no such bound until its first answer.
+A station's start-up gives its first delay. Each later call of it can only lower that, since a station may be slow over a call.
+A queue that empties is now seen one ping later, which is 25 ms.
+
+## One driver for an address
+
+[A removed device and its successor both wrote.](bugs/removed-device-writes-over-its-successor.md) Ending the removed one's debt would leave on any outputs that the successor lacks. Waiting in the deploy would not cover a rollback that runs by itself.
+So the primary serves the successor only once the removed one has had its safe values, or its 10 s. That wait is the cost, and comes only if the device was silent or refused.
+
+## Batches on loopback
+
+A filter on `lo` would touch all of a machine's local traffic, and needs rights that a drill may lack. So each frame has its own call there. Devices beyond a card keep their batches. The cost on loopback was not measured.
