@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <sstream>
 
 #include "st/declarations.hpp"
 
@@ -30,8 +30,8 @@ std::string text_of(const st::Lineage& type) {
 
 std::vector<std::string> names_in(std::string_view list) {
   std::vector<std::string> names;
-  for (const auto part : std::views::split(list, ','))
-    names.emplace_back(st::trimmed(std::string_view(part.begin(), part.end())));
+  std::istringstream parts{std::string(list)};
+  for (std::string part; std::getline(parts, part, ',');) names.emplace_back(st::trimmed(part));
   return names;
 }
 

@@ -47,7 +47,7 @@ constexpr std::string_view kTwoEvents =
     "TASK Fill(INTERVAL := T#10ms, SLICE := 1000); TASK L(SINGLE := Left, SLICE := 1000);"
     "TASK R(SINGLE := Right, SLICE := 1000); PROGRAM A WITH Fill : Mover(Rounds := 300);"
     "PROGRAM B WITH L : Mover(Rounds := 1600); PROGRAM D WITH R : Mover(Rounds := 1600);";
-/// D needs a few whole slices, and is spread over 7 s.
+/// D needs about 130 whole slices, and is spread over eight times as many.
 constexpr std::string_view kSpread =
     "TASK Fill(INTERVAL := T#10ms, SLICE := 1000); TASK Sums(INTERVAL := T#8s);"
     "PROGRAM A WITH Fill : Mover(Rounds := 300); PROGRAM D WITH Sums : Mover(Rounds := 50000000);";
@@ -259,7 +259,7 @@ TEST(RunBarrier, ARunThatIsSpreadOverALongIntervalIsHurried) {
   Line line(programs, 1);
   line.run_periods(4010);
   ASSERT_EQ(line.value("D.Stock") + line.value("D.Shipped"), -1);
-  EXPECT_EQ(line.change(2s), Outcome::done);
+  EXPECT_EQ(line.change(1s), Outcome::done);
 }
 
 }  // namespace

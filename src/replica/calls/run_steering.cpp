@@ -81,11 +81,12 @@ void RunSteering::wind_down(Image& image, wire::Writer& patches) {
   for (const st::SlicedTask& task : tasks_.first(std::min(tasks_.size(), kMostSteered))) {
     const st::TaskRecord run = st::record_at(image.program(), task.record);
     const std::uint32_t usual = run.slices_of_last_run;
+    const std::uint64_t pace = std::max<std::uint64_t>(usual, task.every);
     if (run.slices != 0) {
       // A task that knows of no earlier run does not spread this one over its interval.
-      if (run.most_done != 0 && usual > run.slices + std::uint64_t{longest_wait_})
+      if (run.most_done != 0 && pace > run.slices + std::uint64_t{longest_wait_})
         put(image, patches, task.record + offsetof(st::TaskRecord, most_done), std::int64_t{0});
-    } else if (usual > 1 && std::max<std::uint64_t>(usual, task.every) < longest) {
+    } else if (usual > 1 && pace < longest) {
       const std::uint32_t offset = task.record + offsetof(st::TaskRecord, slices_of_last_run);
       exemptions_[exemption_count_++] = {offset, usual};
       put(image, patches, offset, std::uint32_t{1});

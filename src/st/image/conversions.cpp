@@ -59,7 +59,9 @@ Conversion fit_number(const Type& source, const Type& target, std::pair<Integer,
         // A long double holds every integer and every real exactly.
         using Exact = std::conditional_t<std::is_integral_v<From> && std::is_integral_v<To>,
                                          Integer, long double>;
-        return static_cast<Exact>(now) == static_cast<Exact>(old);
+        const Exact kept = now;
+        const Exact had = old;
+        return kept == had;
       };
     });
   });

@@ -45,7 +45,9 @@ std::vector<std::string> renumbered_indexes(const json& from, const json& to) {
   if (were_loose.empty() && are_loose.empty()) return names;
   const auto before = enumerations_in(from);
   const auto after = enumerations_in(to);
-  for (const auto& [name, values] : after) {
+  for (const auto& each : after) {
+    const std::string& name = each.first;
+    const Numbering& values = each.second;
     const auto is_its_past = [&](const auto& old) {
       const auto is_shared = [&](const auto& value) { return values.contains(value.first); };
       // One that is renamed is known by the names of its values.
