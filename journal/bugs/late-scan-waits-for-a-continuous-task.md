@@ -6,4 +6,4 @@
 - **How it showed.** No scan after 15 stalls was short, unless the program also had a slow periodic task.
 - **Cause.** The primary hurried only a program that has such a task.
 - **Fix.** It hurries any program that has sliced tasks.
-- **Tests.** `TaskSlices.NorDoThoseOfAProgramWithOnlyAContinuousTask`.
+- **Tests.** `LateScan.GivesAContinuousTaskNoSliceThoughNoTaskHasAnInterval`.

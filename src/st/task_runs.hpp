@@ -26,8 +26,8 @@ inline bool has_run_flag(ByteView image, std::uint8_t flag) {
   return (image[kRunFlagsAt] & flag) != 0;
 }
 
-/// The start of a task's own part of the image.
-struct TaskRecord {
+/// The start of a task's own part of the image. The runtime's numbers have no alignment.
+struct [[gnu::packed]] TaskRecord {
   /// That its present run has had, or 0 between runs.
   std::uint32_t slices = 0;
   std::uint32_t slices_of_last_run = 0;

@@ -6,6 +6,7 @@
 #include "base/file.hpp"
 #include "sim/scenario.hpp"
 #include "st/runtime/temporary_folder.hpp"
+#include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::sim {
@@ -237,6 +238,24 @@ TEST(RunBarrier, APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough) {
 TEST(KnownBugRunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
   const int torn = torn_by_power_cuts("INTERVAL := T#600ms", 32000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(torn, 0), "torn");
+}
+
+TEST(LateScan, GivesAContinuousTaskNoSliceThoughNoTaskHasAnInterval) {
+  const Programs programs = compile(
+      "TASK T(CONTINUOUS := TRUE, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 25000);",
+      Level::k0_8);
+  Line line(programs, 1);
+  const auto hurried = [&] {
+    const std::uint32_t record = st::sliced_tasks_of(*programs[0].program).front().record;
+    return st::record_at(line.read(false), record).hurried;
+  };
+  line.read(true);
+  line.run_periods(5);
+  ASSERT_EQ(hurried(), 0U);
+  line.world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 1, 2}) line.host(host).freeze(line.periods(3));
+  line.run_periods(10);
+  EXPECT_GT(hurried(), 0U);
 }
 
 TEST(RunBarrier, BackupsWithNoPauseBetweenThemStarveNoTask) {

@@ -133,9 +133,8 @@ TEST(TaskSlices, ARunGoesOnThroughAKillAtAnyMoment) {
 }
 
 /// The longest gap when `strike` hits the primary at any moment of a period, early in a run.
-double longest_gap_in_a_run(const auto& strike,
-                            const std::string& source = std::string(kTimedSource)) {
-  const Edition timed = compile(source);
+double longest_gap_in_a_run(const auto& strike) {
+  static const Edition timed = compile(kTimedSource);
   const Shape shape{.clients = 0};
   double longest = 0;
   for (Duration moment{}; moment < shape.period; moment += 170us) {
@@ -161,13 +160,6 @@ TEST(TaskSlices, TheFirstOutputsAfterADeathWaitForNoSlice) {
 
 TEST(TaskSlices, NorDoThoseAfterAStall) {
   EXPECT_LE(longest_gap_in_a_run([](Host& host) { host.freeze(1500us); }), 1.4);
-}
-
-TEST(TaskSlices, NorDoThoseOfAProgramWithOnlyAContinuousTask) {
-  std::string source(kTimedSource);
-  constexpr std::string_view kInterval = "INTERVAL := T#100ms";
-  source.replace(source.find(kInterval), kInterval.size(), "CONTINUOUS := TRUE");
-  EXPECT_LE(longest_gap_in_a_run([](Host& host) { host.crash(); }, source), 1.55);
 }
 
 void offer_the_change(Scenario& plant) {

@@ -774,7 +774,7 @@ TEST(OnlineChange, KeepsTheStaticsOfARenamedBaseOrProgramOrAsks) {
   };
   for (const std::string& source :
        {seen + base("<<Station|Unit>>", "Own") + program_of("x : Own;", "x();"),
-        seen + "PROGRAM <<Filler|Capper>>" + unit + "END_PROGRAM"}) {
+        fmt::format("{}PROGRAM <<Filler|Capper>>{}END_PROGRAM", seen, unit)}) {
     Edit edit(source);
     edit.before.scan(3);
     EXPECT_THAT(edit.deploy(), IsEmpty());

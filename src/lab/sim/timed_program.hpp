@@ -2,18 +2,17 @@
 
 #include <cstring>
 
-#include "st/task_runs.hpp"
 #include "st/wrapped_program.hpp"
 
 namespace vplc::sim {
 
-/// A program whose every scan moves a simulated thread's time on. One with long tasks and a global
+/// A program whose every scan moves a simulated thread's time on. One with slow tasks and a global
 /// LTIME `SimulatedWork` takes as much longer as it adds to that.
 class TimedProgram final : public st::WrappedProgram {
  public:
   TimedProgram(std::shared_ptr<const Program> program, Duration cost, Duration& time)
       : WrappedProgram(std::move(program)), cost_(cost), time_(&time) {
-    if (!has_slow_tasks() && st::sliced_tasks_of(wrapped()).empty()) return;
+    if (!has_slow_tasks()) return;
     for (const st::Tag& tag : tags()) {
       if (tag.name == "SimulatedWork") work_at_ = tag.region.offset;
     }

@@ -1,20 +1,12 @@
 #include "st/emit/bit_fields.hpp"
 
+#include "st/check/walk.hpp"
+
 namespace vplc::st {
 
 BitFields::BitFields(const Module& module) : by_reference_(module.has_views) {
-  for (const Pou* pou : module.call_order) visit(pou->body);
-}
-
-void BitFields::visit(const Block& block) {
-  for (const Statement& statement : block) {
-    for (const Expression& operand : statement.operands) visit(operand);
-    for (const Branch& branch : statement.branches) {
-      if (branch.condition) visit(*branch.condition);
-      visit(branch.body);
-    }
-    visit(statement.body);
-  }
+  for (const Pou* pou : module.call_order)
+    for_each_operand(pou->body, [&](const Expression& operand) { visit(operand); });
 }
 
 void BitFields::visit(const Expression& value) {

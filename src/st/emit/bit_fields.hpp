@@ -17,7 +17,6 @@ class BitFields {
   }
 
  private:
-  void visit(const Block& block);
   void visit(const Expression& value);
   void note(const Expression& number);
 

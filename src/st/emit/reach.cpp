@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "st/check/operations.hpp"
+#include "st/check/walk.hpp"
 #include "st/prescan.hpp"
 
 namespace vplc::st {
@@ -66,14 +67,7 @@ void BitsInReach::visit(const Expression& value) {
 }
 
 void BitsInReach::visit(const Block& block) {
-  for (const Statement& statement : block) {
-    for (const Expression& operand : statement.operands) visit(operand);
-    for (const Branch& branch : statement.branches) {
-      if (branch.condition) visit(*branch.condition);
-      visit(branch.body);
-    }
-    visit(statement.body);
-  }
+  for_each_operand(block, [&](const Expression& operand) { visit(operand); });
 }
 
 void BitsInReach::visit(const Pou& pou) {

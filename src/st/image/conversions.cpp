@@ -59,9 +59,8 @@ Conversion fit_number(const Type& source, const Type& target, std::pair<Integer,
         // A long double holds every integer and every real exactly.
         using Exact = std::conditional_t<std::is_integral_v<From> && std::is_integral_v<To>,
                                          Integer, long double>;
-        const Exact kept = now;
-        const Exact had = old;
-        return kept == had;
+        // NOLINTNEXTLINE(bugprone-signed-char-misuse): a SINT is a number.
+        return static_cast<Exact>(now) == static_cast<Exact>(old);
       };
     });
   });

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "st/check/module.hpp"
+
+namespace vplc::st {
+
+/// Calls `use` with each operand and condition of the statements, and of those within them.
+void for_each_operand(const Block& block, const auto& use) {
+  for (const Statement& statement : block) {
+    for (const Expression& operand : statement.operands) use(operand);
+    for (const Branch& branch : statement.branches) {
+      if (branch.condition) use(*branch.condition);
+      for_each_operand(branch.body, use);
+    }
+    for_each_operand(statement.body, use);
+  }
+}
+
+}  // namespace vplc::st
