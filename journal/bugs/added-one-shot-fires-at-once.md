@@ -1,7 +1,7 @@
 # An OSRI or CTUD that a deploy adds fires at once
 
 - **Ids.** engineer 11
-- **State.** Partly fixed.
+- **State.** Open for a tag that is reached by a subscript that varies, or by an InOut parameter.
 - **Found by** a model tester of real projects.
 - **How it showed.** Both fired on an input that had been TRUE all along.
 - **Cause.** Only the prescan primed them, and a deploy has none.

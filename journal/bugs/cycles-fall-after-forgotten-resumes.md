@@ -1,6 +1,6 @@
 # Cycles go back if every disk has forgotten resumes
 
-- **Ids.** J14, U16
+- **Ids.** J14, U16, A15
 - **State.** Open for the two cases under "Cost" and "What stays", which [have no fix](../what-disks-prove.md#what-no-rule-can-do), and are [stated in the manual](../../docs/faults.md#what-vplc-assumes).
 - **Found by** a model's review of the promises that read narrower than in 0.4.0, and shown in the simulator.
 - **How it shows.** A controller is resumed twice. Then all hosts and couplers lose power, and every disk goes back to before those resumes. After the next resume the couplers get lower cycles than before their reboot.

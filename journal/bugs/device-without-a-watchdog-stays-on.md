@@ -1,7 +1,7 @@
 # A device with no watchdog of its own holds its outputs for good
 
-- **Ids.** U13
-- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
+- **Ids.** U13, A5
+- **State.** Open. The last host could write the safe values once a heartbeat in the device stands still. That has not been tried. [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument for a cut cable.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** After a cut cable or two deaths, the outputs stayed on.
 - **Cause.** No host can or may write then, and `own_watchdog` is neither required nor tested.

@@ -1,7 +1,7 @@
 # A request that is held up lands after the next primary's
 
-- **Ids.** J5, U8
-- **State.** No fix is possible for a death or a cut. A planned handover waits for the last answer. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
+- **Ids.** J5, U8, A6
+- **State.** Open. [No fix is possible](../devices-without-a-fix.md) for a death or a cut, and a planned handover waits for the last answer. A primary that lives, and moves because a device is silent, could stay instead. That has not been tried.
 - **Found by** a model's review of the journal.
 - **How it showed.** A device got scan 14 after scan 19.
 - **Cause.** A stock device obeys any writer. The kernel's filter acts before a packet is queued, so nothing bounds its time in the host's queue, the card, a switch or the device.

@@ -1,7 +1,7 @@
 # A field that has missed a move drops the device's outputs briefly
 
-- **Ids.** J6, U5, U6, U14
-- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
+- **Ids.** J6, U5, U6, U14, A9
+- **State.** Open. The field could first look whether the outputs change, which has not been tried. [No fix is possible](../devices-without-a-fix.md) for outputs that stand still or cannot be read.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** A field that had died wrote `safe` once as it started. One that is misled, or a second copy, writes it until it has found the other writer. If the outputs cannot be read back, it never does.
 - **Cause.** Take two histories. In one the field dies with a motor on, and the hosts go down too. In the other the motor is then moved and started, and the field is cut off. Its disk, its network and the device's answers are the same in both.

@@ -1,7 +1,7 @@
 # A host whose clock stood still writes old outputs
 
-- **Ids.** U7
-- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
+- **Ids.** U7, A8
+- **State.** Open. [No fix is possible](../devices-without-a-fix.md) for the first send. The rest of the lease could end at any sign of a later epoch, which has not been tried.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** By reading: after a pause of its virtual machine, it writes beside the new primary for up to 1.15 periods.
 - **Cause.** The lease and the filter go by `CLOCK_MONOTONIC`.

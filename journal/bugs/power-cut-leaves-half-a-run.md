@@ -7,4 +7,5 @@
 - **Cause.** A routine save took whichever scan was due.
 - **Fix.** A program with sliced runs is saved at its first scan with no run under way, 170 ms after the last save. A save in the middle of a run follows only if 340 ms have passed. Then none of the 40 was torn. Such a controller is saved up to three times as often.
 - **Tests.** `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough`, and `KnownBugRunBarrier.APowerCutFindsWholeRunsOfASlowerTask` for what is left.
+- **Expected failure.** `tests/open/cases/fault_keeps_half_of_a_long_run.py`.
 - **Left.** A fault, a cut just after a client's write, and runs that leave no scan at rest for 170 ms. [The design](../run-barrier.md#power-cuts-and-faults) says why.

@@ -1,6 +1,6 @@
 # Two forced resumes miss each other
 
-- **Ids.** U41
+- **Ids.** U41, A13
 - **State.** Open only for [what no rule can do](#what-no-rule-can-do), which is [stated in the manual](../../docs/faults.md#what-vplc-assumes).
 - **Test.** `KnownBugRivalRuns.TheLaterRunsOnThoughTheEarlierReachesTheCouplersFirst`.
 - **Found by** argument, and then shown in the simulator.

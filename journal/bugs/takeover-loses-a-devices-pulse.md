@@ -1,7 +1,7 @@
 # A takeover loses a pulse on a stock device's latched input
 
-- **Ids.** U21
-- **State.** Fixed for a planned handover, and for [an adapter with `multicast`](../overheard-inputs.md). For other deaths, the loss is told, and the manual has it as an assumption.
+- **Ids.** U21, A7
+- **State.** Open, except for a planned handover and [an adapter with `multicast`](../overheard-inputs.md). The loss is told. The standby could read the device too, which has not been tried.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** Two edges were lost, and status bit 4 stayed clear.
 - **Cause.** No host reads the device for a part of a takeover, and edges that no scan has taken are not replicated.

@@ -6,12 +6,14 @@ import subprocess
 
 from access.test_access import HOSTS
 from calls.test_order import OrderCase
+from known_bug import known_bug
 from loopback import CLONE_NEWNET
 from plant_case import own_network
 
 
 class LoneEventTest(OrderCase):
-    def test_a_force_says_so_if_no_other_host_has_its_event(self):
+    def force_while_the_hosts_are_parted(self):
+        """Gives the answer, and the logs of the history that have the force."""
         libc = ctypes.CDLL(None)
         former = self.enterContext(open("/proc/self/ns/net"))
         if libc.unshare(CLONE_NEWNET) != 0:
@@ -33,6 +35,14 @@ class LoneEventTest(OrderCase):
 
         hosts, replies = itertools.cycle(HOSTS), []
         self.wait_for(force, "a force")
-        [log] = [each for each in self.folder.glob("data/*/history/*.log")
-                 if '"4711"' in each.read_text()]
-        self.assertIn(f"Only {log.parts[-3]} has this in its history", replies[-1]["message"])
+        return replies[-1], [each for each in self.folder.glob("data/*/history/*.log")
+                             if '"4711"' in each.read_text()]
+
+    def test_a_force_says_so_if_no_other_host_has_its_event(self):
+        reply, [log] = self.force_while_the_hosts_are_parted()
+        self.assertIn(f"Only {log.parts[-3]} has this in its history", reply["message"])
+
+    def test_a_second_host_has_the_event_of_a_confirmed_force(self):
+        _, logs = self.force_while_the_hosts_are_parted()
+        with known_bug("confirmed-command-lacks-its-event", "1 not greater"):
+            self.assertGreater(len(logs), 1)

@@ -1,0 +1,8 @@
+# An adapter's count of latched edges was off by two for a moment
+
+- **Ids.** H9
+- **State.** Open.
+- **Found by** a model that read the journal and the manual.
+- **How it showed.** An adapter's count of latched edges was off by two for a moment, three times; one case was never looked at.
+- **What is known.** It came back in the two that were looked at. One start of OpENer also set the bit for lost edges with no cause (journal/stock-plant.md). See [outside-check-0.8.0.md](../outside-check-0.8.0.md).
+- **Test.** None. It was seen only in records of long random runs, and no trigger is known, so a test could only repeat those and would pass.
