@@ -36,7 +36,8 @@ class LinkedVariable : public testing::Test {
     write_file(file, fmt::format(kSource, before, code));
     const auto compiled = st::compile({file}, {.cache_folder = folder_.path()});
     const st::Tag tag = compiled->find_tag(path);
-    const st::Inlet inlet{.own_key = st::link_key_of(path, tag), .end = st::link_end_of(tag)};
+    const st::Inlet inlet{
+        .name = tag.name, .own_key = st::link_key_of(path, tag), .end = st::link_end_of(tag)};
     const auto program = st::with_links(compiled, {.feeds = {{.inlets = {inlet}}}});
     const ByteView initial = program->initial_image();
     return make_edition(program, std::make_shared<Bytes>(initial.begin(), initial.end()));
