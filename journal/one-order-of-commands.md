@@ -63,3 +63,12 @@ A tag's meaning is not part of the edition. A primary whose host is behind refus
 - A press for a slow task is saved twice. A stop's answer comes up to 20 ms later.
 - A scan with no press tests two bytes more for each slow task. The stored ledger has 325 bytes more, under a tag that 0.8.0 skips. `/v1/exposed` has `stop_value`, and a call for an id may have `Vplc-Waited`.
 - The timer in the first line stays, for primaries of 0.8.0 and for their recordings.
+
+## How it was checked
+
+The testers' own loads ran again on three and four hosts, under kills, cuts, outages and deploys. In 280 s of one, 1,573 presses were confirmed and 313 pairs of a Start and a Stop were ordered, with none lost, doubled or out of order. A second ran for 120 s on all four protocols, and a third through changes between 0.8.0 and this release. Neither found anything.
+
+## What is left
+
+- A restart drops forces, and keeps retained values. So by reading, a retained `momentary` tag that is forced to TRUE at a power cut stays TRUE until it is next written.
+- A third stop value in a row that changes nothing is taken for a cycle, even if an operator gave it. A start that races only that one is made.
