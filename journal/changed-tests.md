@@ -843,6 +843,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun` waits for each of its two runs | An owed event no longer counts as a run under way, since a deploy carries it |
 | `LeaveTheIdOfAProgramThatHasNone` and `PlanNamesAMeaningThatChangesThoughNoFileDoes` expect an equal id under the rules of 0.7 and 0.8, and not under the newest | Under the rules of 0.9 the id covers the whole layout |
 | Tests that need a second line of revisions, in `test_behind`, `test_lost_lines`, `test_late_etcd` and `test_stopped_seats`, hide the hosts' copies and the cache from the deploy | As strict. A deploy that finds a copy now goes on with its line, so only the set-up differs |
+| `test_a_host_with_no_room_for_a_revision_waits_for_it` expects a host that starts, and is behind | That wait kept a controller from restarting. It still demands the cause, and a whole plant once there is room |
+| `test_a_host_that_dies_of_a_revision_is_not_passed_over_in_silence` kills the host once that has opened the source | As strict. A host now stores a revision after its sources, so that file no longer marks the moment |
 | `test_an_old_data_folder_catches_up_after_lost_revisions` is no longer an expected failure | It waits until the host has left its line. Its deploy finds no copy, so the other hosts start with `--accept-loss` |
 | `LogTest.CountsAsFormattedOnlyOnceEverySeatHasCaughtUp` no longer says that a log with no seat stays unknown. A new test says the opposite | That [held up new controllers](bugs/unused-host-holds-up-a-new-controller.md) |
 | The simulator's auditor lets a program's time go on in a scan that only waits for a standby while outputs are held, and demands that this ends within half a second or three periods | That is the fix for [timers in a short wait](bugs/timers-stand-while-outputs-are-held.md) |

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "api/forces.hpp"
+#include "deploy/agent/full_disk.hpp"
 #include "deploy/agent/installer.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/rollout/hold.hpp"
@@ -63,6 +64,7 @@ void add_program_alarms(const deploy::Installer& installer, client::HostReport& 
     report.alarms.push_back(fmt::format(
         "it lacks revision {}, which the plant runs, so it starts and changes no program", missed));
   }
+  if (installer.is_refused_by_disk()) report.alarms.emplace_back(deploy::kDiskRefusesRevision);
   if (!installer.unheeded_data().empty()) {
     report.alarms.push_back(
         fmt::format("it does not save in the deployed `data` folder {}, since this machine's "

@@ -1,6 +1,7 @@
 #include "deploy/agent/converger.hpp"
 
 #include "client/client.hpp"
+#include "deploy/agent/full_disk.hpp"
 #include "deploy/archive/watch.hpp"
 
 namespace vplc::deploy {
@@ -20,8 +21,9 @@ bool hosts_are_ready(const plant::Controller& controller, std::uint64_t revision
   return std::ranges::all_of(controller.seats, [&](std::uint32_t host) {
     const auto [report, fresh] = reports.try_emplace(host);
     if (fresh) report->second = client.report(host);
-    return !report->second || (report->second->revision <= revision &&
-                               std::ranges::binary_search(report->second->editions, edition));
+    if (!report->second || stands_aside(*report->second)) return true;
+    return report->second->revision <= revision &&
+           std::ranges::binary_search(report->second->editions, edition);
   });
 }
 

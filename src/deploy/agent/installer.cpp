@@ -634,13 +634,33 @@ std::optional<Revision> Installer::fetch() {
                                            news.number, archive_->place()));
     };
     // A backup that a host gave has only the newest.
-    if (newest > had + 1 && archive_->has(newest - 1))
-      archive_->copy_to(*kept_, newest - 1, share(), require_own_line);
-    return archive_->copy_to(*kept_, newest, share(), require_own_line);
+    const bool lacks_predecessor = newest > had + 1 && archive_->has(newest - 1);
+    if (lacks_predecessor) archive_->copy_to(*kept_, newest - 1, share(), require_own_line);
+    return archive_->copy_to(*kept_, newest, share(), [&](const Revision& news) {
+      require_own_line(news);
+      try {
+        unpack_sources(news);
+      } catch (const std::system_error&) {
+        // That one is not unpacked either, so the host could not start from it.
+        if (lacks_predecessor && had > 0) kept_->erase(newest - 1);
+        throw;
+      }
+    });
   } catch (const std::system_error&) {
     uncopied_ = archive_->get(newest, share()).number;
     throw;
   }
+}
+
+void Installer::unpack_sources(const Revision& revision) const {
+  std::set<std::string> names = share().controllers;
+  for (const auto& [name, placement] : revision.placements) {
+    if (std::ranges::count(placement.seats, host_name_) > 0) names.insert(name);
+  }
+  std::vector<plant::Controller> controllers;
+  controllers.reserve(names.size());
+  for (const std::string& name : names) controllers.push_back({.name = name});
+  apply(revision, folder_, controllers);
 }
 
 std::uint64_t Installer::last_to_follow(std::uint64_t newest, std::uint64_t had) {
@@ -745,13 +765,21 @@ Revision Installer::kept_copy(std::uint64_t number) {
 
 void Installer::catch_up() {
   const std::scoped_lock work(work_mutex_);
-  std::optional<Revision> revision = fetch();
-  const std::uint64_t newest = revision ? revision->number : kept_->newest();
-  accept_for_fields(newest);
-  note_that_it_runs();
-  if (newest != number_ || !supplied_) {
-    take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
+  bool is_fetched = false;
+  try {
+    std::optional<Revision> revision = fetch();
+    is_fetched = true;
+    const std::uint64_t newest = revision ? revision->number : kept_->newest();
+    accept_for_fields(newest);
+    note_that_it_runs();
+    if (newest != number_ || !supplied_) {
+      take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
+    }
+  } catch (const std::system_error&) {
+    is_refused_by_disk_ = is_fetched || uncopied_ != 0;
+    throw;
   }
+  is_refused_by_disk_ = false;
   host_->standing().confirm();
   peer_has_left_own_ = false;
   if (awaits_word_.exchange(false)) release_seats();

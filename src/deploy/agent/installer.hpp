@@ -107,6 +107,8 @@ class Installer {
   /// The later revision that the plant runs and this host lacks, or 0. While there is one, the host
   /// follows, but changes and starts no program, and `plant` may be out of date.
   [[nodiscard]] std::uint64_t missed_revision() const { return host_->standing().missed(); }
+  /// Its disk does not take the newest revision, or that one's programs.
+  [[nodiscard]] bool is_refused_by_disk() const { return is_refused_by_disk_; }
   /// It goes by the description of the running hosts, since this machine's differs from that.
   [[nodiscard]] bool ignores_its_file() const { return borrowed_ && !description_id().empty(); }
   /// See own_description.hpp. As of its start.
@@ -162,6 +164,8 @@ class Installer {
   /// Copies the archive's two newest revisions to the host's disk. Gives the newest, if that is
   /// new.
   std::optional<Revision> fetch();
+  /// A revision is kept only after this, so that the host can start from its newest on a full disk.
+  void unpack_sources(const Revision& revision) const;
   /// An archive that was emptied or put back gives a number out again. This drops the host's copies
   /// then, and throws if the archive's revision would leave stored values behind.
   void drop_copies_if_replaced(std::uint64_t newest);
@@ -302,6 +306,7 @@ class Installer {
   std::map<std::string, std::uint64_t> stray_holds_;
   /// A sound revision that the host's disk did not take.
   std::atomic<std::uint64_t> uncopied_ = 0;
+  std::atomic<bool> is_refused_by_disk_ = false;
   /// Neither the archive nor any peer has said yet which revision the plant runs.
   std::atomic<bool> awaits_word_ = false;
   std::atomic<bool> dismissed_ = false;

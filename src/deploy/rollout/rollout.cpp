@@ -7,6 +7,7 @@
 
 #include "base/digest.hpp"
 #include "client/limits.hpp"
+#include "deploy/agent/full_disk.hpp"
 #include "deploy/agent/installer.hpp"
 #include "deploy/archive/shared_folder.hpp"
 #include "deploy/archive/watch.hpp"
@@ -168,6 +169,10 @@ client::Reply Rollout::prepare(std::uint32_t host, std::uint64_t revision,
   if (may_hang &&
       (reply.result == client::Result::unavailable || reply.result == client::Result::unknown))
     reply.settled = true;
+  if (!reply.done() && !reply.settled) {
+    const std::optional<client::HostReport> now = client_.report(host);
+    reply.settled = now && stands_aside(*now);
+  }
   return reply;
 }
 

@@ -170,6 +170,36 @@ class FolderTest(AlarmCase):
         self.wait_for_alarm("a", "it cannot follow the revisions")
         self.assertIn("it lacks revision 2", self.alarms("a"))
 
+    def test_a_spare_whose_disk_refuses_the_sources_holds_up_no_deploy_and_still_boots(self):
+        self.hosts["d"] = 4
+        self.lines["steady"] |= {"standbys": 1, "hosts": ["a", "b", "c", "d"]}
+        self.deploy("--stopped")
+        self.start_apart()
+        self.wait_until_whole()
+        self.interrupt(self.servers.pop("d"))
+
+        def start_on_a_full_disk():
+            def fill_disk():
+                resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+
+            command = [VPLC, "host", self.plant, "d"]
+            host = subprocess.Popen(command, stderr=subprocess.DEVNULL, preexec_fn=fill_disk)
+            self.addCleanup(host.wait)
+            self.addCleanup(host.kill)
+            self.wait_for_hosts()
+            return host
+
+        host = start_on_a_full_disk()
+        # The revision is compressed, and so fits.
+        edited = GOOD.replace("Run :", "Fresh, Run :", 1) + f"(* {'x' * 200_000} *)"
+        (self.folder / "counter.st").write_text(edited)
+        self.deploy()
+        self.assertEqual(self.read("steady", "Fresh"), 0)
+        host.kill()
+        host.wait()
+        start_on_a_full_disk()
+        self.wait_for_alarm("d", "its disk does not take the newest revision")
+
     def test_a_deploy_that_would_reach_only_some_hosts_records_nothing(self):
         self.start_apart()
         self.interrupt(self.servers["c"])

@@ -1,5 +1,6 @@
 """`vplc deploy` adds and removes controllers, couplers and hosts on a running plant."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -326,9 +327,16 @@ class ApartTest(ReshapeCase):
         (kept,) = self.folder.glob("*/c/revisions")
         (kept / digest).mkdir()
         os.mkfifo(kept / digest / source.name)
+
+        def is_being_read():
+            with contextlib.suppress(OSError):  # Until it has a reader.
+                pipe = os.open(kept / digest / source.name, os.O_WRONLY | os.O_NONBLOCK)
+                self.addCleanup(os.close, pipe)
+                return True
+
         with ThreadPoolExecutor() as pool:
             deploy = pool.submit(self.run_vplc, "deploy", self.plant, statuses=(0, 1))
-            self.wait_for((kept / "2.json").exists, "c to fetch the revision")
+            self.wait_for(is_being_read, "c to fetch the revision")
             self.kill("c")
         done = deploy.result()
         if done.returncode == 0:  # It had stalled, and was taken for down from the start.

@@ -63,7 +63,7 @@ class FullDiskTest(PlantCase):
         self.run_vplc("write", self.plant, "line", "Scans", "4711")
         self.assertEqual(self.read("line", "Scans"), 4711)
 
-    def test_a_host_with_no_room_for_a_revision_waits_for_it(self):
+    def test_a_host_with_no_room_for_a_revision_is_behind_until_it_has(self):
         self.run_vplc("deploy", self.plant)
         self.interrupt(self.hosts["host3"])
         program = self.folder / "line.st"
@@ -76,8 +76,8 @@ class FullDiskTest(PlantCase):
             host = subprocess.Popen(words, stderr=errors)
         self.addCleanup(host.wait, PATIENCE_SECONDS)
         self.addCleanup(host.kill)
-        self.wait_for(lambda: "File too large" in log.read_text(), "its complaint")
-        self.assertIn("keeps trying", log.read_text())
+        for alarm in ("File too large", "it lacks revision 2"):
+            self.wait_for(lambda: alarm in str(self.status()["hosts"]["host3"]), "its alarm")
         resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         self.wait_until_whole()
 
