@@ -63,6 +63,33 @@ int duplicate(int descriptor) {
   return fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
 }
 
+/// How other threads tell the listener's thread that a visitor has news. They may outlive it.
+struct Bell {
+  void ring(int socket) {
+    std::unique_lock lock(mutex);
+    woken.push_back(socket);
+    const bool is_first = woken.size() == 1;
+    lock.unlock();
+    if (is_first) eventfd_write(event.get(), 1);
+  }
+
+  std::vector<int> answer() {
+    eventfd_t rings = 0;
+    eventfd_read(event.get(), &rings);
+    const std::lock_guard lock(mutex);
+    return std::exchange(woken, {});
+  }
+
+  os::Descriptor event{os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  std::mutex mutex;
+  std::vector<int> woken;
+};
+
+bool has_hung_up(int socket) {
+  pollfd hang_up{socket, POLLRDHUP};
+  return poll(&hang_up, 1, 0) > 0;
+}
+
 Visitor* visitor_of(MHD_Connection* connection) {
   return static_cast<Visitor*>(
       MHD_get_connection_info(connection, MHD_CONNECTION_INFO_SOCKET_CONTEXT)->socket_context);
@@ -76,7 +103,10 @@ class Listener::Porter {
  public:
   Porter(Address address, const std::optional<Tls>& tls, HttpHandler handler,
          const Networks& networks = {})
-      : address_(address), uses_tls_(tls), workers_(std::move(handler)) {
+      : address_(address),
+        uses_tls_(tls),
+        workers_(handler, Priority::low),
+        urgent_workers_(std::move(handler), Priority::urgent) {
     // Clients must not use up the usual 1,024 files, which the host needs for its disk too.
     os::allow_all_descriptors();
     port_ = net::listen_on(address_, false, networks);
@@ -86,7 +116,7 @@ class Listener::Porter {
 
   ~Porter() {
     stopping_ = true;
-    eventfd_write(bell_.get(), 1);
+    eventfd_write(bell_->event.get(), 1);
     thread_.join();
   }
 
@@ -168,11 +198,7 @@ class Listener::Porter {
     // The library does not watch a connection that is suspended.
     epoll_event hang_up{EPOLLRDHUP | EPOLLET, {.fd = socket}};
     epoll_ctl(hang_ups_.get(), EPOLL_CTL_ADD, socket, &hang_up);
-    const auto wake = [this, socket] {
-      const std::lock_guard lock(mutex_);
-      woken_.push_back(socket);
-      if (woken_.size() == 1) eventfd_write(bell_.get(), 1);
-    };
+    const auto wake = [bell = bell_, socket] { bell->ring(socket); };
     return visitors_.try_emplace(socket, connection, house_, wake).first->second;
   }
 
@@ -186,7 +212,7 @@ class Listener::Porter {
   }
 
   void keep_the_door() {
-    enter_api_thread();
+    enter_api_thread(Priority::urgent);
     while (!stopping_) contain([this] { attend(); });
     house_.closing = true;
     port_ = {};
@@ -208,7 +234,7 @@ class Listener::Porter {
   void attend() {
     if (os::now() >= accept_at_) accept_at_ = {};
     std::vector<pollfd> watches{
-        {bell_.get(), POLLIN},
+        {bell_->event.get(), POLLIN},
         {hang_ups_.get(), POLLIN},
         {has_room() && lobby_.has_room() && accept_at_ == Instant() ? port_.get() : -1, POLLIN},
         {MHD_get_daemon_info(daemon_.get(), MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd, POLLIN}};
@@ -258,6 +284,11 @@ class Listener::Porter {
     if (!has_room()) return;
     for (Lobby::Guest& guest :
          lobby_.take(uses_tls_ ? kHandshakesAtOnce : kAdmittedAtOnce, kAdmittedAtOnce)) {
+      // Clients that give up and call again would otherwise leave no time for those that wait.
+      if (uses_tls_ && has_hung_up(guest.socket)) {
+        close(guest.socket);
+        continue;
+      }
       MHD_add_connection(daemon_.get(), guest.socket, reinterpret_cast<sockaddr*>(&guest.peer),
                          sizeof guest.peer);
     }
@@ -276,13 +307,8 @@ class Listener::Porter {
   }
 
   void resume_the_woken() {
-    eventfd_t rings = 0;
-    eventfd_read(bell_.get(), &rings);
-    std::unique_lock lock(mutex_);
-    const std::vector<int> woken = std::exchange(woken_, {});
-    lock.unlock();
     // The number may be another connection's by now, which then just suspends again.
-    for (const int socket : woken) {
+    for (const int socket : bell_->answer()) {
       if (const auto found = visitors_.find(socket); found != visitors_.end())
         found->second.resume();
     }
@@ -334,16 +360,14 @@ class Listener::Porter {
   const bool uses_tls_;
   std::string certificate_;
   std::string key_;
-  os::Descriptor bell_{os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  const std::shared_ptr<Bell> bell_ = std::make_shared<Bell>();
   os::Descriptor hang_ups_{os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll")};
-  std::mutex mutex_;
-  /// The sockets of visitors that have news from another thread.
-  std::vector<int> woken_;
   std::atomic<bool> stopping_ = false;
 
   Lobby lobby_;
   Workers workers_;
-  Visitor::House house_{workers_};
+  Workers urgent_workers_;
+  Visitor::House house_{workers_, urgent_workers_};
   /// By socket.
   std::map<int, Visitor> visitors_;
   std::list<ClosingSocket> closing_;

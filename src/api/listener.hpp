@@ -1,5 +1,5 @@
 // A host's TCP port, served by libmicrohttpd. One thread waits for all clients, and a request gets
-// a thread of its own only while its handler runs. All have low priority.
+// a thread of its own only while its handler runs. http/priority.hpp ranks them.
 #pragma once
 
 #include <memory>

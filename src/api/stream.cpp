@@ -7,16 +7,16 @@
 namespace vplc::api {
 
 bool Stream::send(std::string_view bytes) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (state_ != State::open) return false;
   if (bytes_.size() - taken_ > client::kMaxStreamBacklog) {
     state_ = State::broken;
-    wake_if(true);
+    wake_if(true, lock);
     return false;
   }
   if (2 * taken_ >= bytes_.size()) bytes_.erase(0, std::exchange(taken_, 0));
   bytes_ += bytes;
-  wake_if(starved_);
+  wake_if(starved_, lock);
   return true;
 }
 
@@ -31,9 +31,9 @@ bool Stream::open() const {
 }
 
 void Stream::finish() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (state_ == State::open) state_ = State::finished;
-  wake_if(starved_);
+  wake_if(starved_, lock);
 }
 
 void Stream::attach(std::string_view first, std::function<void()> wake) {
@@ -64,10 +64,12 @@ void Stream::cut() {
   wake_ = nullptr;
 }
 
-void Stream::wake_if(bool needed) {
+void Stream::wake_if(bool needed, std::unique_lock<std::mutex>& lock) {
   if (!needed || !wake_) return;
   starved_ = false;
-  wake_();
+  const std::function<void()> wake = wake_;
+  lock.unlock();
+  wake();
 }
 
 }  // namespace vplc::api

@@ -37,7 +37,8 @@ class Stream {
   void cut();
 
  private:
-  void wake_if(bool needed);
+  /// Releases the lock first, since the thread that wakes may take this one's CPU.
+  void wake_if(bool needed, std::unique_lock<std::mutex>& lock);
 
   mutable std::mutex mutex_;
   std::string bytes_;

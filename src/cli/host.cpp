@@ -5,6 +5,7 @@
 #include <csignal>
 #include <utility>
 
+#include "api/http/priority.hpp"
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
@@ -44,6 +45,14 @@ constexpr Duration kTryEvery = 1s;
 constexpr std::uint32_t kLargestStatus = 255;
 /// For the log and the API: below every lane.
 constexpr int kBackgroundNice = 10;
+
+bool has_real_time_lanes(const host::Host& host, std::uint32_t cores,
+                         const host::Options& options) {
+  const auto is_refusal = [](const std::string& each) { return each.starts_with("real-time"); };
+  // Device threads have it exactly where lanes that sleep do.
+  return host::device_thread_setup(0, cores, options).realtime_priority != 0 &&
+         std::ranges::none_of(host.shortfalls(), is_refusal);
+}
 
 std::string plant_file;
 std::string host_name;
@@ -225,6 +234,7 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
                     ServerAlarm{"awaits_turn", [&] { return gate.alarm(); }},
                     ServerAlarm{"healing", [&] { return healer.alarm(); }},
                     ServerAlarm{"program_refused", [&] { return describe_refusals(installer); }}};
+  if (has_real_time_lanes(host, plant.hosts[index].cores, options)) api::outrank_other_programs();
   const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
                            {alarms[0].cause, alarms[1].cause, alarms[2].cause, alarms[3].cause,
                             alarms[4].cause, alarms[5].cause},

@@ -94,12 +94,14 @@ void Exchange::conclude(HttpResponse response) {
     const auto promise = std::make_shared<Promise>(shared_from_this());
     return response.later([promise](HttpResponse answer) { promise->keep(std::move(answer)); });
   }
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (socket_ < 0) {
     if (response.stream) response.stream->cut();
     return;
   }
   response_ = std::move(response);
+  // The thread that wakes may take this one's CPU, and must not then wait for its lock.
+  lock.unlock();
   wake_();
 }
 
@@ -112,7 +114,9 @@ std::string Exchange::read_body(std::size_t most_bytes) {
   std::unique_lock lock(mutex_);
   if (!std::exchange(body_wanted_, true) && socket_ >= 0) {
     body_.reserve(length);
+    lock.unlock();
     wake_();
+    lock.lock();
   }
   changed_.wait(lock, [&] { return received_ == length || socket_ < 0; });
   if (received_ < length) throw InputError("the value is shorter than its Content-Length");

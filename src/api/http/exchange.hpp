@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "api/http.hpp"
+#include "api/http/priority.hpp"
 
 namespace vplc::api {
 
@@ -24,7 +25,7 @@ struct RequestHead {
 class Exchange final : public Connection, public std::enable_shared_from_this<Exchange> {
  public:
   /// `socket` stays open until `close`. `wake` is called when the body is wanted, and when the
-  /// answer is made.
+  /// answer is made, even just after `close`.
   Exchange(RequestHead head, int socket, std::string peer, std::function<void()> wake);
 
   /// Runs the handler on this thread.
@@ -35,6 +36,7 @@ class Exchange final : public Connection, public std::enable_shared_from_this<Ex
   [[nodiscard]] Instant sent_after() const override;
   [[nodiscard]] Instant prompt_close() const override;
 
+  [[nodiscard]] Priority priority() const { return priority_of(head_.method, head_.path); }
   /// The body is small enough to be taken before its token has been checked, or is wanted.
   [[nodiscard]] bool awaits_body() const;
   /// Keeps none of them, and returns false, if they are more than is awaited.

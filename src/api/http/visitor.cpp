@@ -123,7 +123,10 @@ bool Visitor::proceed(const char* method, std::string_view piece) {
   }
   if (std::optional<HttpResponse> response = exchange_->take_response())
     return send(std::move(*response));
-  if (phase_ == Phase::asking) house_.workers.add(exchange_);
+  if (phase_ == Phase::asking) {
+    const bool is_urgent = exchange_->priority() == Priority::urgent;
+    (is_urgent ? house_.urgent_workers : house_.workers).add(exchange_);
+  }
   enter(Phase::being_answered, kNoLimit);
   suspend();
   return true;

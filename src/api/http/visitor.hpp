@@ -16,6 +16,7 @@ class Visitor {
   /// What all visitors share.
   struct House {
     Workers& workers;
+    Workers& urgent_workers;
     std::size_t streams = 0;
     std::size_t kept = 0;
     bool closing = false;

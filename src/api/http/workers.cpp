@@ -7,8 +7,6 @@
 #include "os/clock.hpp"
 #include "os/log.hpp"
 #include "os/memory.hpp"
-#include "os/stop_signals.hpp"
-#include "os/thread.hpp"
 
 namespace vplc::api {
 namespace {
@@ -17,13 +15,6 @@ constexpr std::size_t kSpareThreads = 2;
 constexpr Duration kLongestIdleness = std::chrono::seconds(5);
 
 }  // namespace
-
-void enter_api_thread() {
-  constexpr int kNice = 10;
-  // With SIGPIPE blocked, a closed peer is an error to return.
-  os::block_all_signals();
-  os::set_up_thread({.name = "api", .nice = kNice});
-}
 
 bool contain(const std::function<void()>& step) {
   try {
@@ -35,7 +26,8 @@ bool contain(const std::function<void()>& step) {
   }
 }
 
-Workers::Workers(HttpHandler handler) : handler_(std::move(handler)) {
+Workers::Workers(HttpHandler handler, Priority priority)
+    : handler_(std::move(handler)), priority_(priority) {
   const std::lock_guard lock(mutex_);
   start_thread();
 }
@@ -81,7 +73,7 @@ void Workers::start_thread() {
 }
 
 void Workers::work(Threads::iterator self) {
-  enter_api_thread();
+  enter_api_thread(priority_);
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     if (!requests_.empty()) {

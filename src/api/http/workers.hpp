@@ -6,18 +6,16 @@
 #include <thread>
 
 #include "api/http/exchange.hpp"
+#include "api/http/priority.hpp"
 
 namespace vplc::api {
-
-/// Makes this one of the API's threads, which have low priority and take no signals.
-void enter_api_thread();
 
 /// Want of memory or threads ends a connection, and not the controllers. False if `step` threw.
 bool contain(const std::function<void()>& step);
 
 class Workers {
  public:
-  explicit Workers(HttpHandler handler);
+  Workers(HttpHandler handler, Priority priority);
   /// Waits for the requests that are being answered.
   ~Workers();
 
@@ -33,6 +31,7 @@ class Workers {
   void work(Threads::iterator self);
 
   HttpHandler handler_;
+  Priority priority_;
   std::mutex mutex_;
   std::condition_variable has_request_;
   std::deque<std::shared_ptr<Exchange>> requests_;

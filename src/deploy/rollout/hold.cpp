@@ -23,8 +23,9 @@ Revision holding(const Proposal& found, const std::string& controller) {
   Revision next = repeat_of(found);
   if (!next.controllers.contains(controller))
     throw std::runtime_error(
-        "its hosts are off, and only a revision could tell them. Give `vplc deploy --stopped`, and "
-        "then repeat the stop");
+        "too few of its hosts answer, and IT MAY BE RUNNING. Repeat the stop. If they are off, "
+        "give "
+        "`vplc deploy --stopped` first");
   next.stopped_by[controller] = found.newest.number + 1;
   return next;
 }
