@@ -852,3 +852,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `test_presses.py` expects a stop in a halt to be confirmed, and to outlast a deploy | That is the demand of its former expected failure |
 | `AStopPressRefusesTheStartsThatWaitedAheadOfItAndNoLaterOne` became `AStopRefusesTheStartsThatWereSentBeforeItAndNoLaterOne`, and `panel_writes_test.cpp` became `value_writes_test.cpp` | No press waits in the primary. A repeat is refused in one case more |
 | `GiveATagForEachControllerThatMatches` looks at each tag's `momentary` | The index of such tags is gone |
+| `Force.NoneComesBackFromTheDisk` has a new name, and needs a start before the controller is healthy | Stricter. It [must come back stopped](bugs/forces-vanish-at-a-start.md) |
+| `test_a_force_outlives_its_host_but_not_a_restart` waits for `stopped` after the restart. `test_a_controller_moves_to_other_hosts_with_its_values_and_forces` releases its force before its shutdown | The same rule: a start that loses a force begins stopped |
+| The simulator's operator starts a controller that came back stopped, if the plant has clients. `Levels.TheDisksKeepTheLevelWithoutTheRevision` has none | The same rule: its clients force tags at random |
+| `test_it_goes_back_with_etcd_only_once_the_hosts_have` must be refused a plain resume, and forces it | Stricter. It puts all disks back, which [the hosts now see](only-members-count.md) |

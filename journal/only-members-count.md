@@ -40,7 +40,7 @@ A host whose disk and revision are both old, and which reaches neither etcd nor 
 
 ## Whose files they are
 
-A new kind of record would make 0.8.0 take the log for damaged, so that the host's name would have had to wait for the commit. It goes in the `ids` record, which releases since 0.6.0 pass over. Each log is rewritten once for it.
+A new kind of record would make 0.8.0 take the log for damaged, so that the host's name would have had to wait for the commit. It goes in the `ids` record, which releases since 0.6.0 pass over. Each log is rewritten once for it. Release 0.5.0 kept clients' ids in such records, so only the one beside the label counts: at first a log of 0.5.0 was taken for another host's, which `Release050` showed.
 Setting another host's log aside was the first thought. But its states are real ones, and the manual has an operator copy a log to a replacement. So it counts as a damaged one.
 
 An amendment of an earlier birth cannot simply be void: a forced resume from no state has a new birth, and needs the healed seats. So hosts only refuse new ones, and the primary restates its seats.

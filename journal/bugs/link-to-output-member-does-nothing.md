@@ -9,4 +9,4 @@
 
 ## Ended in 0.6.0: the force from 0.4.0
 
-Such a force could only come through a rolling upgrade. The upgrade to 0.6.0 needs a stop, and no force outlasts that: `Force.NoneComesBackFromTheDisk`.
+Such a force could only come through a rolling upgrade. The upgrade to 0.6.0 needs a stop, and no force outlasts that: `Force.NoneComesBackFromTheDiskAndSoTheRunBeginsStopped`.

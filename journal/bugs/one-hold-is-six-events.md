@@ -1,9 +1,9 @@
 # One stop of a lost controller is six events
 
 - **Ids.** tools 10
-- **State.** Open.
-- **Found by** a model tester.
-- **How it showed.** One `vplc stop` of a controller that does not run is up to six events in the history.
-- **Cause.** Traced. `give_to_seats` (src/deploy/rollout/hold.cpp) calls each seat twice, each time with a new id. By reading, src/api/seat/holding.cpp:35 also records "has a hold here" if the copy runs or the hold is not saved.
-- **Fix to try.** Derive the event's id from the hold's number, and record only a hold that was saved.
-- **Test.** `tests/open/cases/one_hold_is_six_stops_in_the_history.py`, as an expected failure.
+- **State.** Fixed.
+- **Found by** a model tester of release 0.8.0.
+- **How it showed.** The history had one for each call of each seat.
+- **Cause.** Each call had an id of its own.
+- **Fix.** The event goes by the hold's number, and only a seat that has saved it records it. A hold that a host makes for a named token still has that host's event too, with the holder's name.
+- **Tests.** `test_it_is_one_event` in `tests/e2e/starts/test_holds.py`.

@@ -441,6 +441,11 @@ client::Reply Service::drain(const client::Call& call) {
   const client::ChangeId origin = client::id_of(plant_, call);
   if (!drains_->has_anchor(origin.anchor)) return forgotten(name);
   if (is_expired(call)) return expired();
+  if (const host::Host* const host = backend_.host();
+      draining && host != nullptr && is_stopping(host->presence())) {
+    return {.result = client::Result::refused,
+            .message = fmt::format("{} cannot be drained: it is stopping", name)};
+  }
   if (draining && !backend_.report().draining) {
     client::PlantStatus status = operate_.status(client::kStatusTimeout);
     // A host that stalls is not gone. Each look is short, so that no report is old when it counts.

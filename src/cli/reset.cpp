@@ -22,11 +22,10 @@ std::string require_released(const client::Reply& reply) {
 }
 
 /// The scan that names the locks which there were when the command was given, from a later one.
-wire::ScanId at_launch(wire::ScanId seen, Instant seen_by, const plant::Controller& controller) {
+wire::ScanId at_launch(wire::ScanId seen, Instant seen_by, Duration period) {
   // Scans that were missed since must not hide a lock that the operator has only just seen.
   constexpr Duration kReactionTime = std::chrono::milliseconds(100);
-  const wire::Cycle since =
-      std::max(seen_by - kLaunched - kReactionTime, Duration()) / controller.period;
+  const wire::Cycle since = std::max(seen_by - kLaunched - kReactionTime, Duration()) / period;
   return {seen.epoch, seen.cycle - std::min(since, seen.cycle)};
 }
 
@@ -34,9 +33,12 @@ int reset_one() {
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t index = session.plant.controller_index(names.front());
   const std::string coupler = names.size() > 1 ? names.back() : "";
+  // The period in force may be another than that of any revision which this machine can get.
+  const Duration period =
+      session.client.status_of(session.plant.controllers[index].seats).controllers[index].period;
   // Any read gives a secure scan.
   const wire::ScanId now = require_done(session.client.forces(index)).scan;
-  const wire::ScanId seen = at_launch(now, Instant::clock::now(), session.plant.controllers[index]);
+  const wire::ScanId seen = at_launch(now, Instant::clock::now(), period);
   fmt::print("{}\n", require_released(session.client.reset(index, seen, coupler)));
   return kDone;
 }
@@ -80,8 +82,7 @@ int reset_many() {
     try {
       if (!seen.primary) throw std::runtime_error("no host that answers runs it");
       const client::Reply reply = session.client.reset(
-          chosen[at],
-          at_launch({seen.epoch, seen.cycle}, asked, session.plant.controllers[chosen[at]]), "");
+          chosen[at], at_launch({seen.epoch, seen.cycle}, asked, seen.period), "");
       fmt::print("{}: {}\n", name, require_released(reply));
       ++released;
     } catch (const std::runtime_error& error) {

@@ -59,6 +59,13 @@ bool tell_of_runs_with_no_primary(const plant::Plant& plant, const client::Plant
   return any;
 }
 
+void tell_of_forces(const plant::Plant& plant, const client::PlantStatus& status) {
+  for (const std::uint32_t index : plant.all_controllers()) {
+    if (status.controllers[index].forces == 0) continue;
+    fmt::print("{} loses its forces, and so comes back stopped\n", plant.controllers[index].name);
+  }
+}
+
 /// Stops the hosts of one plant, and keeps what is known of each.
 class Shutdown {
  public:
@@ -217,6 +224,7 @@ int run() {
         session.plant.hosts[host].name, status.hosts[host]->release));
   }
   const bool is_clean = Shutdown(session, status).run();
+  tell_of_forces(session.plant, status);
   const bool lacked_primary = tell_of_runs_with_no_primary(session.plant, status);
   survey.require_no_doubt();
   if (lacked_primary || !is_clean) return kFailed;

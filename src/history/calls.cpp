@@ -53,6 +53,8 @@ client::Reply record_call(History& history, const plant::Plant& plant, const cli
                        call.verb == Verb::prepare || call.verb == Verb::record;
   // The last event of a host that was shut down says so.
   if ((routine || call.verb == Verb::shutdown) && !refused) return reply;
+  // A seat says nothing of a hold that it has not saved.
+  if (call.verb == Verb::keep_hold && reply.done() && reply.message.empty()) return reply;
   const bool is_made = reply.done() || reply.unsaved;
 
   Event event{.kind = std::string(refused ? "refused" : kind_for(call.verb)),
@@ -69,9 +71,12 @@ client::Reply record_call(History& history, const plant::Plant& plant, const cli
   if (call.verb == Verb::force || call.verb == Verb::write) event.value = cut(call.value);
   if (call.verb == Verb::deploy) event.revision = parse_number<std::uint64_t>(call.value);
   // A caller repeats a call, at this host or another, until it has an answer.
-  const Id id = id_for(
-      fmt::format("call {} {} {} {}", call.id, event.kind, !refused,
-                  subject == client::Subject::controller ? event.controller : history.host()));
+  // One hold goes to each seat twice, and its value has a number of its own.
+  const Id id = id_for(call.verb == Verb::keep_hold && !refused
+                           ? "hold " + call.value
+                           : fmt::format("call {} {} {} {}", call.id, event.kind, !refused,
+                                         subject == client::Subject::controller ? event.controller
+                                                                                : history.host()));
   const std::string series =
       reply.done() ? "" : fmt::format("{}/{}/{}", event.kind, event.controller, call.holder);
   const bool in_doubt = reply.result == Result::unknown;

@@ -25,6 +25,8 @@ class Disk {
   virtual std::optional<Bytes> read() = 0;
   /// After an error or a crash, any part of `bytes` may be missing or wrong.
   virtual std::error_code append(ByteView bytes) = 0;
+  /// Writes the bytes that the file ends with once more, in their place.
+  virtual std::error_code write_again(ByteView /*tail*/) { return {}; }
   /// After an error or a crash, the file is either the old one or the new one.
   virtual std::error_code replace(const Pieces& pieces) = 0;
   /// An error if somebody else has removed, renamed or cut the file.

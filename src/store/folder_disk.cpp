@@ -104,6 +104,15 @@ std::error_code FolderDisk::append(ByteView bytes) {
   return check();
 }
 
+std::error_code FolderDisk::write_again(ByteView tail) {
+  if (const std::error_code error = check()) return error;
+  // The log's own descriptor only appends.
+  const os::Descriptor file(openat(folder_.get(), kLogName, O_WRONLY | O_CLOEXEC));
+  const bool written = file && lseek(file.get(), -std::ssize(tail), SEEK_END) >= 0 &&
+                       write_all(file, tail) && fdatasync(file.get()) == 0;
+  return written ? std::error_code() : last_error();
+}
+
 /// Writes to such a file succeed, but the next start would not find them.
 std::error_code FolderDisk::check() {
   struct stat own {};

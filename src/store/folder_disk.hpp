@@ -18,6 +18,7 @@ class FolderDisk final : public Disk {
   [[nodiscard]] std::string name() const override;
   std::optional<Bytes> read() override;
   std::error_code append(ByteView bytes) override;
+  std::error_code write_again(ByteView tail) override;
   std::error_code replace(const Pieces& pieces) override;
   std::error_code check() override;
   std::error_code set_aside(const std::string& name, ByteView bytes) override;

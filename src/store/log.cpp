@@ -52,8 +52,8 @@ struct Record {
   std::uint64_t serial = 0;
   Duration saved_at{};
   ByteView layout;
-  /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept. The `ids` of no
-  /// controller are the log's id and its host's name, which every earlier release passes over.
+  /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept. The `ids` beside
+  /// a label are the log's id and its host's name, which every earlier release passes over.
   ByteView bytes;
   /// The ledger's record, or a run of wire::Patch for it.
   ByteView ledger;
@@ -261,8 +261,10 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string 
   is_new_ = !file || file->empty();
   if (!file) return;
   bool sensible = true;
-  const FramesRead found = read_frames(
-      *file, disk_.name(), [&](ByteView records) { sensible = replay(records) && sensible; });
+  ByteView last_records;
+  const FramesRead found = read_frames(*file, disk_.name(), [&](ByteView records) {
+    sensible = replay(last_records = records) && sensible;
+  });
   for (auto& [controller, entry] : entries_) sensible = finish_reading(entry) && sensible;
   generation_ = found.generation;
   if (!found_id_.empty() && found_id_ != plant_id_) {
@@ -290,6 +292,8 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string 
   if (is_lost) origin_ = wire::LogOrigin::unknown;
   if (condition_ == Condition::intact && !is_lost) {
     if (found_id_ == plant_id_ && found_host_ == host_name_) file_bytes_ = file->size();
+    const ByteView frame = ByteView(*file).last(kFrameHeaderBytes + last_records.size());
+    inherited_frame_.assign(frame.begin(), frame.end());
     return;
   }
   for (auto& [controller, entry] : entries_) {
@@ -323,6 +327,7 @@ void Log::format() {
 }
 
 bool Log::replay(ByteView records) {
+  bool has_label = false;
   using Kind = Record::Kind;
   bool followed = true;
   wire::Reader reader(records);
@@ -333,9 +338,11 @@ bool Log::replay(ByteView records) {
     if (record.kind == Kind::label) {
       found_id_ = id_in(record);
       origin_ = record.origin;
+      has_label = true;
       continue;
     }
-    if (record.kind == Kind::ids && record.controller == 0) {
+    // Release 0.5.0 kept other ids under this kind, and wrote no label.
+    if (record.kind == Kind::ids && has_label) {
       std::istringstream words(std::string(record.bytes.begin(), record.bytes.end()));
       std::getline(words >> log_id_ >> std::ws, found_host_);
     }
@@ -499,6 +506,8 @@ std::error_code Log::flush() {
   }
   const std::size_t limit = slack_bytes_ + room_for(state_bytes);
   if (version_ != format_at(level_)) file_bytes_.reset();
+  const Bytes inherited = std::exchange(inherited_frame_, {});
+  if (file_bytes_ && !inherited.empty() && disk_.write_again(inherited)) file_bytes_.reset();
   std::error_code error = write_aside();
   if (!error) error = !file_bytes_ || *file_bytes_ > limit ? rewrite() : write_batch();
   // After a failed sync the kernel may have dropped the pages, and will not say so again.

@@ -146,6 +146,10 @@ class Log {
   std::uint32_t generation_ = 0;
   /// Nothing while the file is absent or its end is in doubt. Then only a rewrite will do.
   std::optional<std::uint64_t> file_bytes_;
+  /// The file's last frame, until the first flush. If its sync failed in the last process, the
+  /// kernel may still show it, though the disk lacks it. Nothing is appended before it is written
+  /// again.
+  Bytes inherited_frame_;
   /// Room for a frame's header, then the records put since the last flush.
   Bytes batch_;
   Bytes ledger_record_;

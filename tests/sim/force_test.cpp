@@ -52,12 +52,15 @@ TEST(Force, OneThatFaultsTheProgramCanBeReleased) {
   EXPECT_TRUE(plant.becomes_healthy());
 }
 
-TEST(Force, NoneComesBackFromTheDisk) {
+TEST(Force, NoneComesBackFromTheDiskAndSoTheRunBeginsStopped) {
   Scenario plant(kUndisturbed);
   EXPECT_TRUE(force_tag(plant.world, 0, ForceCommand::set, "Outputs[0]", 77));
   plant.world.excuse_deadlines();
   ASSERT_TRUE(plant.world.stop_cleanly());
   plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.status(0).halts.by_operator);
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 1, replica::RunCommand::start), Outcome::done);
   ASSERT_TRUE(plant.becomes_healthy());
   EXPECT_EQ(plant.world.status(0).forces, 0);
 }

@@ -36,6 +36,26 @@ TEST(FullDisk, ItsCopyMovesAwayAndWritesOutliveAPowerCut) {
   }
 }
 
+TEST(FullDisk, AStopBesideItEndsAsWithNoStandby) {
+  for (const std::uint32_t full : {0, 1}) {
+    Scenario plant({.hosts = 2, .period = 20ms, .clients = 0});
+    plant.world.run_for(1s);
+    plant.host(full).disk().fill();
+    plant.world.run_for(4s);
+    plant.world.excuse_deadlines();
+    std::uint8_t copies = 0;
+    const Call stop{0,
+                    [](replica::Request& request) {
+                      request.kind = replica::Request::Kind::write;
+                      request.command = replica::RunCommand::stop;
+                      request.id = 77;
+                    },
+                    1s, [&](Outcome, const replica::Request& request) { copies = request.copies; }};
+    EXPECT_EQ(plant.world.call(plant.world.primary(0).value(), stop), Outcome::done) << full;
+    EXPECT_EQ(copies, 1);
+  }
+}
+
 TEST(FullDisk, TwoOthersConfirmAtOnceAndOneNever) {
   for (const std::uint32_t full : {0, 1, 2}) {
     Scenario plant({.standbys = 2, .period = 20ms, .clients = 0});

@@ -98,7 +98,7 @@ TEST(Levels, APrimaryThatDiesInTheSwitchCostsNoMoreThanAnyOther) {
 }
 
 TEST(Levels, TheDisksKeepTheLevelWithoutTheRevision) {
-  Upgrade plant({.standbys = 2});
+  Upgrade plant({.standbys = 2, .clients = 0});
   plant.tell_of_commit(0);
   ASSERT_TRUE(plant.comes_to(Level::k0_9));
   // Another revision has that number now.

@@ -109,6 +109,40 @@ TEST(LogOfAHost, OneThatIsBehindItsNoteIsALostDisk) {
   EXPECT_EQ(Log(fresh, 0, "ab", "press", reached).origin(), wire::LogOrigin::formatted);
 }
 
+/// As Linux, it goes on showing what a failed sync has not stored, and tells of that only once.
+struct CachingDisk : MemoryDisk {
+  std::error_code append(ByteView bytes) override {
+    const std::size_t at = file->size();
+    const std::error_code error = MemoryDisk::append(bytes);
+    if (!fails) return error;
+    hole = {static_cast<std::uint32_t>(at), static_cast<std::uint32_t>(bytes.size())};
+    return std::make_error_code(std::errc::io_error);
+  }
+  std::error_code write_again(ByteView tail) override {
+    EXPECT_TRUE(std::ranges::equal(tail, ByteView(*file).last(tail.size())));
+    if (file->size() - tail.size() <= hole.offset) hole = {};
+    return {};
+  }
+  void lose_power() { std::ranges::fill(ByteSpan(*file).subspan(hole.offset, hole.size), 0); }
+
+  bool fails = false;
+  Region hole;
+};
+
+TEST(LogAfterAFailedSync, TheNextProcessAppendsBehindNoHole) {
+  CachingDisk disk;
+  Log first(disk);
+  save(first, kPump, 1);
+  disk.fails = true;
+  put(first, kPump, 2);
+  ASSERT_TRUE(first.flush());
+  disk.fails = false;
+  Log second(disk);
+  save(second, kPump, 3);
+  disk.lose_power();
+  EXPECT_EQ(cycle_of(Log(disk), kPump), 3U);
+}
+
 class LogTest : public testing::Test {
  protected:
   MemoryDisk disk_;

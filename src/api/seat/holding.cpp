@@ -37,7 +37,9 @@ client::Reply keep_hold(Backend& backend, const plant::Plant& plant, std::string
     if (outcome != Outcome::timed_out && request->membership.members.seats != 0)
       view.membership = request->membership;
     return {.result = client::Result::done,
-            .message = "has a hold here, so that its next run begins stopped",
+            .message = outcome == Outcome::done
+                           ? "has a hold here, so that its next run begins stopped"
+                           : "",
             .values = {word, encode(view)}};
   }
 }

@@ -41,14 +41,19 @@ std::string describe_restart(const replica::Request& request) {
 }
 
 std::string describe_doubt(const replica::Request& request) {
-  if (!request.begins_stopped()) return "";
   using replica::StopDoubt;
-  return fmt::format(
-      " It is STOPPED, since {}. Check its values, and then give `vplc start`.",
-      request.doubt == StopDoubt::missing_disk ? "a missing disk may have had a stop"
-      : request.doubt == StopDoubt::one_disk
-          ? "one disk may have been its last, and no other can show that it got no stop"
-          : "it ran on for seconds after the newest saved state, and may have got a stop");
+  const std::string forces = request.lost_forces == 0
+                                 ? ""
+                                 : fmt::format(" Forces that are GONE: {}.", request.lost_forces);
+  if (!request.begins_stopped()) return forces;
+  return forces +
+         fmt::format(
+             " It is STOPPED, since {}. Check its values, and then give `vplc start`.",
+             request.doubt == StopDoubt::none           ? "a force may have held an output off"
+             : request.doubt == StopDoubt::missing_disk ? "a missing disk may have had a stop"
+             : request.doubt == StopDoubt::one_disk
+                 ? "one disk may have been its last, and no other can show that it got no stop"
+                 : "it ran on for seconds after the newest saved state, and may have got a stop");
 }
 
 std::string describe_repeat(SeatVisit& visit) {

@@ -37,6 +37,12 @@ class Objections {
     }
   }
 
+  void require_no_forces(const std::string& name) {
+    if (status_.controllers[plant_.controller_index(name)].forces == 0) return;
+    lines.insert(name +
+                 " begins a new run, which its forces would not outlive. Release them first");
+  }
+
   void require_no_scans_on(const std::string& link, const std::string& receiver) {
     const client::ControllerStatus& seen = status_.controllers[plant_.controller_index(receiver)];
     if (seen.halts.need_operator() || seen.state == client::State::lost) return;
@@ -204,6 +210,7 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
   for (const std::string& name : change.rebuilt) {
     objections.require_halted(name);
     objections.require_hosts_of(name);
+    objections.require_no_forces(name);
   }
   for (const auto& [name, link] : change.relinked) objections.require_no_scans_on(link, name);
   for (const std::string& name : change.reseated) {

@@ -206,7 +206,8 @@ class Request {
 
   /// Restart: take an old state, or none, rather than wait for a silent host.
   bool force = false;
-  /// Restart: it runs in spite of a StopDoubt. A stop that is on record still stands.
+  /// Restart: it runs in spite of a StopDoubt or lost forces. A stop that is on record still
+  /// stands.
   bool starts = false;
   /// Restart: the segments that the operator declares to be switched off.
   std::uint64_t off_posts = 0;
@@ -249,12 +250,16 @@ class Request {
 
   /// Result of `restart`.
   StopDoubt doubt = StopDoubt::none;
+  /// Result of `restart`: how many forces the stored state had. No new run has any.
+  std::uint8_t lost_forces = 0;
 
   /// It waits for no other call, and for no standby.
   [[nodiscard]] bool is_only_stop() const {
     return command == RunCommand::stop || intent.only_stops || (panel && panel->only_stops());
   }
-  [[nodiscard]] bool begins_stopped() const { return doubt != StopDoubt::none && !starts; }
+  [[nodiscard]] bool begins_stopped() const {
+    return (doubt != StopDoubt::none || lost_forces != 0) && !starts;
+  }
 };
 
 }  // namespace vplc::replica

@@ -626,6 +626,14 @@ void Primary::confirm_writes() {
   // Commands do not wait for the seats to vouch. A resume beside a silent host begins stopped.
   const Cycle commands = restarts_unasked(copy_.context) ? lasting : settled;
   if (values < commands) clients_.saved(commands, disks, UINT8_MAX, receipts_.known());
+  // Nor for a second disk that is known to fail. They end as they would with no standby.
+  const std::uint64_t working = group_.seats() & ~copy_.planner.failing_disks();
+  if (group_.size() == 0 || std::popcount(working) != 1) return;
+  const Feed* const standby = group_.find(*Bits(working));
+  const Cycle patience = copy_.context.timing.scans_in(kPatienceWithDisk, 1);
+  clients_.saved(std::min(standby != nullptr ? standby->saved_cycle() : copy_.saved_cycle(),
+                          copy_.held.cycle - std::min(copy_.held.cycle, patience)),
+                 1, UINT8_MAX, receipts_.known());
 }
 
 void Primary::on_kept(const wire::Kept& kept) {

@@ -706,7 +706,11 @@ std::optional<Launch> Starter::launch() {
     restore_presses(saved, edition.id, ledger);
     if (!has_lost_scans) ledger.device_permit = saved.device_permit;
     // The forces are gone, and one may have held a motor off.
-    if (is_unattended && saved.force_count != 0) ledger.stopped |= kStoppedByOperator;
+    if (request_ != nullptr) {
+      request_->lost_forces = saved.force_count;
+    } else if (saved.force_count != 0) {
+      ledger.stopped |= kStoppedByOperator;
+    }
   } else {
     if (follows_a_lost_run() || census_.follows_move(spec.seat))
       reach = reach_since_birth(calendar);

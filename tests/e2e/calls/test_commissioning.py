@@ -43,7 +43,9 @@ class CommissioningTest(PlantCase):
         self.ask("force", "BatchTarget", "9")
         self.assertEqual(self.interrupt(up), 0)
         self.run_vplc("verify", self.plant, record, statuses=(0, 3))
-        self.up()
+        self.start("up", self.plant)
+        self.wait_for_hosts()
+        self.wait_for_state("stopped", [self.name])
         self.assertIn("no forces", self.ask("force").stdout)
 
     def test_a_backup_goes_back_whole_or_not_at_all(self):

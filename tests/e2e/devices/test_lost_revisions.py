@@ -198,7 +198,9 @@ class LostRevisionsTest(BehindCase):
         self.start_hosts()
         self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
         self.wait_for_state("lost")
-        self.run_vplc("resume", self.plant, "line", "--start")
+        self.assertIn("older copies", self.run_vplc("resume", self.plant, "line",
+                                                    statuses=(1,)).stderr)
+        self.run_vplc("resume", self.plant, "line", "--start", "--force")
         log = self.folder / "errors.log"
         self.wait_for(lambda: time.monotonic() > lamps.written_at + 2, "its end")
         self.wait_for(lambda: "couplers of revision 1" in log.read_text().split("staying")[-1],

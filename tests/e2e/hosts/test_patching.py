@@ -90,6 +90,18 @@ class TurnsTest(Turns):
         command.send_signal(signal.SIGCONT)
         return command.communicate(timeout=3 * PATIENCE_SECONDS)[0]
 
+    def test_a_host_that_is_stopping_is_not_drained(self):
+        self.reset_motor()
+        self.motor.send_signal(signal.SIGSTOP)
+        self.addCleanup(self.motor.send_signal, signal.SIGCONT)
+        command = self.enterContext(Process([*self.switch.enter, VPLC, "shutdown", self.plant],
+                                            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.addCleanup(command.kill)
+        self.wait_for(lambda: self.count("valves") == 0, "safe values")
+        for host in HOSTS:
+            self.run_vplc("drain", self.plant, host, statuses=(1,))
+        self.assertEqual(list(self.folder.glob("data/*/drained")), [])
+
     def test_a_shutdown_also_ends_a_host_that_starts_meanwhile(self):
         self.reset_motor()
         self.hosts["host1"].terminate()

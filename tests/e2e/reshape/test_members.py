@@ -28,6 +28,7 @@ class MembersTest(ReshapeCase):
         self.assertIn("No changes", self.deploy())
 
         # The former hosts have no part in a clean start.
+        self.run_vplc("force", self.plant, "steady", "--release-all")
         for host in "def":
             self.servers[host].send_signal(signal.SIGINT)
         for host in "def":

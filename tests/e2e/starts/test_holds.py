@@ -46,6 +46,24 @@ class HoldTest(MovesCase):
         self.assertIn("is to begin stopped", done.stderr)
         self.assertIn("older than 0.5.0", self.run_vplc("check", self.plant).stdout)
 
+    def test_it_is_one_event(self):
+        self.lose_it()
+        self.assertIn("Held", self.run_vplc("stop", self.plant, "steady").stdout)
+        self.assertEqual(self.run_vplc("events", self.plant).stdout.count("has a hold here"), 1)
+
+    def test_no_force_is_lost_without_a_word_and_a_stop(self):
+        self.run_vplc("force", self.plant, "steady", "Setpoint", "8")
+        self.run_vplc("stop", self.plant, "steady")
+        self.lines["steady"]["seed"] = 2
+        self.assertIn("which its forces would not outlive", self.deploy(status=1))
+        del self.lines["steady"]["seed"]
+        self.describe()
+        self.run_vplc("start", self.plant, "steady")
+        self.lose_it()
+        resumed = self.run_vplc("resume", self.plant, "steady")
+        self.assertIn("Forces that are GONE: 1", resumed.stdout)
+        self.assert_stopped()
+
     def test_it_outlives_the_revisions_and_counts_once(self):
         self.lose_it()
         self.hold()
