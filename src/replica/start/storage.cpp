@@ -23,8 +23,11 @@ bool is_in_a_run(const Image& image) {
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
   if (precedes_first_scan(image, scan)) return adopt_run_of(image);
   idle_ = false;
-  const bool urgent =
-      image.ledger().write_count != offered_writes_ || (image.ledger().fault() && !offered_fault_);
+  // A deploy's leave to restart unasked counts only once a stored state has that revision.
+  const std::uint64_t since = context_.spec.past.restarts_since;
+  const bool urgent = image.ledger().write_count != offered_writes_ ||
+                      (image.ledger().fault() && !offered_fault_) ||
+                      (revision_ < since && image.ledger().revision >= since);
   const bool is_mid_run = is_in_a_run(image);
   has_sliced_runs_ = has_sliced_runs_ || is_mid_run;
   const Instant due = is_mid_run ? next_save_ : next_save_at_rest_;
