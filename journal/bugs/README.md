@@ -2,47 +2,90 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 83
+## Open: 166
 
 ### Access
 
+- [`vplc check` measures only a slow task's first run](check-misses-a-spread-runs-traffic.md)
+- [An empty host that starts alone takes a level with no commit](empty-host-guesses-the-level.md)
 - [KB23: on three hosts, named tokens get 503 after a restart beside a dead host](kb23-restart-beside-dead-host-stops-tokens.md)
+- [The reference plant once did not start](reference-plant-once-did-not-start.md)
 - [Removed controllers stay in memory and in the log](removed-controllers-stay-in-the-log.md)
 - [Stalled host was found down](stalled-host-was-found-down.md)
+- [A `*` after a dot in a controller's name is no pattern](star-after-a-dot-matches-nothing.md)
 
 ### Clients
 
+- [A busy controller still answers some writes with 504](busy-controller-answers-some-writes-late.md)
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
+- [Any deploy holds up a panel's reads of a slow controller](deploy-holds-up-a-panels-reads.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
+- [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
+- [A lost controller delays OPC UA's new nodes](lost-controller-delays-opcua-nodes.md)
+- [Whoever reaches the Modbus port or the broker may write](modbus-and-mqtt-writes-need-no-token.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
+- [MQTT devices get needless deaths in deploys and moves of seats](needless-deaths-of-mqtt-devices.md)
+- [A new `strings` setting misses open subscriptions](new-strings-setting-misses-subscribers.md)
+- [A panel's older write once replaced a confirmed setpoint](older-write-replaced-a-setpoint.md)
+- [The Machines panel calls old values live](page-calls-old-pictures-live.md)
+- [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
+- [Three odd values are marked good](reference-is-exposed-as-its-address.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
+- [Four stated targets are missed](stated-targets-are-missed.md)
+- [Subscriptions said good for seconds after outputs had ended](subscriptions-said-good-too-long.md)
+- [The program misses an MQTT pulse that is no declared stop, or is a number](undeclared-pulses-are-missed.md)
+- [Two hosts ended in ways that were never explained](unexplained-exit-of-a-host.md)
 
 ### Deploys
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
+- [An OSRI or CTUD that a deploy adds fires at once](added-one-shot-fires-at-once.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
+- [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
+- [A new variable starts with the value of one that was dropped](new-variable-gets-a-dropped-value.md)
+- [An old backup from an unfinished deploy is restored by position](old-backup-is-restored-by-position.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
+- [Rare simulated histories that no fix has ended](rare-simulated-histories.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
+- [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
+- [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Devices and fields
 
+- [An adapter's count of latched edges was off by two for a moment](count-of-edges-was-off-by-two.md)
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
+- [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
+- [A field that misses a second change of period holds outputs long](field-holds-outputs-by-an-old-period.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
+- [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
+- [If pings are blocked, late inputs count as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
+- [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
 - [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
 - [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
+- [While one device is off, each drain shows the controller as degraded](off-device-makes-drains-degraded.md)
+- [A new period for a controller with no couplers cuts off every field of 0.7.0](old-field-is-cut-off-by-a-new-period.md)
+- [A field that has missed a move drops the device's outputs briefly](outdated-field-drops-outputs.md)
+- [A stock device is missing from the table of couplers](page-leaves-out-stock-devices.md)
+- [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
+- [The program runs on while an adapter or station gets no outputs](program-runs-on-beside-a-deaf-adapter.md)
+- [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
 - [A controller that was stopped and then changed says that its outputs may be on](safe-outputs-raise-an-alarm.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
+- [A takeover loses a pulse on a stock device's latched input](takeover-loses-a-devices-pulse.md)
+- [The tests of the way need up to eight connections](tests-need-eight-connections.md)
+- [The hosts' own tests of the way trip Modbus devices](tests-of-the-way-trip-modbus-devices.md)
 - [Thousands of adapters on one machine can fall into an overload that lasts](thousands-of-adapters-overload-a-machine.md)
+- [No plant of thousands of stock devices has outlived 20 deaths with no trip](thousands-of-devices-trip-in-deaths.md)
 - [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
 
 ### Drills and tests
@@ -55,6 +98,7 @@
 ### Language
 
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
+- [A DIV block keeps EnableOut set after a division by 0](division-by-zero-keeps-enable-out.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
 - [MEMCPY of a time gives nanoseconds, and overruns](memcpy-of-a-time.md)
@@ -63,36 +107,68 @@
 
 ### Links
 
+- [An added link resends a large one](added-link-resends-a-large-one.md)
+- [A chain of new links takes minutes to deploy](chain-of-links-deploys-slowly.md)
+- [A host that has missed a sender's move takes the receiver, and stops it](host-that-missed-a-move-stops-a-receiver.md)
 - [A receiver comes back late after an outage](receiver-returns-late.md)
 - [A ring passes on a value that no scan had](ring-passes-on-a-rehearsed-value.md)
+- [A sender's first shorter period cuts its links](shorter-period-cuts-a-senders-links.md)
 - [Slow lanes get a fifth of the link](slow-lanes-get-a-fifth-of-the-link.md)
+- [A link's receiver stays on a host that is deaf to full packets](small-mtu-halts-a-receiver.md)
+- [A write message sends 0 after a restart](write-message-forgets-its-value.md)
 
 ### Starts and disks
 
+- [Writes and stops are lost if all disks go back](all-disks-go-back.md)
 - [After a clean stop, three hosts start only together](clean-start-needs-every-host.md)
+- [Beside full disks, a stop or start acts but fails after 10 s](commands-wait-for-a-full-disk.md)
+- [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
+- [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)
+- [After a longer period, spares get no receipts](longer-period-stops-the-receipts.md)
 - [A resume needs `--force` though nothing was lost](needless-forced-resumes.md)
 - [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
+- [A packaged host can take 15 minutes to stop](packaged-host-stops-slowly.md)
+- [Periods of 1 ms and 500 us are accepted, but do not hold](periods-under-2-ms-do-not-hold.md)
+- [A fault or a power cut leaves half a sliced run in retained values (partly open)](power-cut-leaves-half-a-run.md)
+- [Two forced resumes miss each other](rival-forced-resumes.md)
+- [A shorter period hides a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
 
 ### Status and history
 
+- [One capture condition hides another](condition-hides-another.md)
+- [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
+- [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
+- [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
 - [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
+- [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
+- [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
+- [One lost packet makes the status call a sound host down](lost-packet-shows-a-host-down.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [One host of 300 passed 256 MB](one-host-of-300-passes-256-mb.md)
+- [The page advises draining every healthy host](page-advises-draining-sound-hosts.md)
+- [The page says both that a machine may be moving and that its outputs are safe](page-calls-unknown-outputs-safe.md)
+- [Seven smaller faults of the page](page-has-small-faults.md)
+- [A stop that could not make outputs safe looks like a success](page-shows-an-unsafe-stop-as-a-success.md)
+- [If one of two networks drops full packets, commands never change over](small-mtu-blinds-commands.md)
+- [A storm costs each host more history in a larger plant](storm-writes-more-history-in-a-larger-plant.md)
 
 ### Takeovers
 
+- [A deploy that adds a controller can stall a device thread or a lane](added-controller-stalls-a-thread.md)
 - [With all couplers off, one failure took both a member and the only voter](couplers-off-and-a-lone-witness.md)
 - [A primary that is cut off beats standbys that pause](cut-off-primary-beats-paused-standbys.md)
+- [A cut-off primary with `hold_inputs` says `protected`](cut-off-primary-says-protected.md)
 - [A standby that reaches no device takes the line from a sound primary](cut-off-standby-takes-the-devices.md)
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
+- [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
@@ -107,33 +183,30 @@
 - [A lossy host becomes second standby again](kb31-lossy-host-returns.md)
 - [The families `overlap` and `links` excuse cases in which deadlines are missed](kb39-overlap-and-links-excuses.md)
 - [Open: another thread can share a lane's heap](lane-shares-its-heap.md)
+- [A line runs on while its only standby could not take over](line-runs-on-with-a-cut-off-standby.md)
 - [Long scans still cost a line in a cut](long-scans-and-one-standby.md)
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
 - [Multicast and the primary fail in one period](multicast-and-primary-fail-together.md)
+- [The reference load has hundreds of takeovers with no fault](needless-takeovers-at-full-load.md)
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
+- [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
+- [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
+- [A primary whose port drops full packets wins against two sound standbys](small-mtu-stops-a-line.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
 - [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
+- [A takeover of slow controllers makes them stale](takeover-makes-slow-controllers-stale.md)
+- [A takeover resends a whole table, and its receivers halt](takeover-resends-a-large-link.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
-## Assumed: 8
+## Assumed: 1
 
 ### Devices and fields
 
-- [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
-- [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
-- [A field that has missed a move drops the device's outputs briefly](outdated-field-drops-outputs.md)
-- [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-### Starts and disks
-
-- [Writes and stops are lost if all disks go back](all-disks-go-back.md)
-- [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
-- [Two forced resumes miss each other](rival-forced-resumes.md)
-
-## Closed: 891
+## Closed: 938
 
 ### Access
 
@@ -151,7 +224,9 @@
 - [A changed task waits longer than either interval](changed-task-waits-too-long.md)
 - [A clock past the year 2116 spoiled every log](clock-past-2116-spoils-the-log.md)
 - [Commands went by one host of a line that the plant had left](commands-go-by-an-old-line.md)
+- [COP reads inputs that nothing wires, or members in no known order](copy-reads-unwired-inputs.md)
 - [`1.250` between semicolons was read as 1.25](csv-thousands-point.md)
+- [A drain of a host that is stopping skips its check](drain-of-a-stopping-host.md)
 - [An earlier drain could undo a later undrain](earlier-drain-undoes-later-undrain.md)
 - [Indirect members of an EDS assembly get the wrong size](eds-indirect-members-get-wrong-size.md)
 - [An empty cell in a table of one column drops a scan](empty-cell-drops-a-scan.md)
@@ -169,6 +244,7 @@
 - [Writes with no token were logged as `operate.token`](kb33-panel-writes-logged-as-token.md)
 - [KB35: `vplc token trust`, or a lone host's old disk, revived a revoked token](kb35-trust-revives-a-token.md)
 - [KB36: `vplc rekey` could succeed while the old key still drove outputs](kb36-old-key-drives-outputs-after-rekey.md)
+- [A key with very many dots ends `vplc check` with SIGSEGV](key-with-many-dots-crashes.md)
 - [The live view called a running machine safe](live-view-shows-a-past-stop.md)
 - [A slow task faults on the step budget, though a longer run does not](middling-run-faults-on-steps.md)
 - [A TLS broker's outage spun every host](n101-tls-outage-spins.md)
@@ -185,6 +261,7 @@
 - [`scripts/test-package` failed at its first check](package-test-lacks-compiler.md)
 - [A demo offered kills to a token that only reads](page-offers-kills-to-readers.md)
 - [A panel's stop was refused beside a deploy or a damaged token file](panel-stop-is-refused.md)
+- [A write of two buttons is confirmed though a stop cut one short](press-that-a-stop-cut-short-is-confirmed.md)
 - [A failure of the flight recorder ended every host](recorder-ends-every-host.md)
 - [`vplc rekey` did not say that a field of 0.4.0 keeps the old key](rekey-silent-on-old-field.md)
 - [A released jog passes a limit](released-jog-passes-a-limit.md)
@@ -197,6 +274,8 @@
 - [A spare with an old token blocked every change with a client's own id](spare-with-old-token-blocks-changes.md)
 - [A stand-in answers another library's calls](stand-in-answers-another-library.md)
 - [A stop speeds a slave up, and a ramp onto a cam throws it back](stop-speeds-a-slave-up.md)
+- [A survey takes a hundred times as long for ten times the unknown names](survey-is-quadratic-in-unknown-names.md)
+- [`operate.token` could not be replaced while the newest rules refused a program](token-is-not-replaced-under-old-rules.md)
 - [Refused named tokens raised no alarm, and revocations from etcd were not audited](token-news-is-not-reported.md)
 - [A token for one controller wrote a tag of another](token-pattern-with-dots.md)
 - [A token for one tag could write every variable of a PROGRAM of that name](token-writes-program-through-namesake.md)
@@ -210,9 +289,11 @@
 - [MQTT births crawled once the broker's latency had grown](births-crawl-after-latency-grows.md)
 - [A broker with two addresses is never reached](broker-with-two-addresses.md)
 - [A very busy controller answers `unknown`](busy-controller-answers-unknown.md)
+- [On a busy CPU a stop is late or fails, and the status shows no host](busy-cpu-blocks-a-stop.md)
 - [A request that TCP sent again was made before its close arrived](close-behind-a-lost-request.md)
 - [A start or reset that waited undid a later stop or trip](command-is-dated-late.md)
 - [Tags with several indexes count several times](commas-count-as-tags.md)
+- [A deploy or a drain drops a panel's stop that waits for its scan](deploy-drops-a-panels-stop.md)
 - [A disabled OPC UA item never got its tag back](disabled-opcua-item-loses-its-tag.md)
 - [OPC UA writes take a gigabyte in a host with many exposed tags](exposed-list-is-built-for-each-call.md)
 - [A host that cannot take one seat follows no amendment](failed-amendment-leaves-a-stream-stale.md)
@@ -235,7 +316,10 @@
 - [A pulse over MQTT stayed on](mqtt-pulse-is-made-by-half.md)
 - [An MQTT pulse outlives a shutdown of the plant](mqtt-pulse-outlives-a-shutdown.md)
 - [MQTT pulses in a row merged for a slow task](mqtt-pulses-in-a-row-merge.md)
+- [An MQTT stop of a TIME is not taken for a stop](mqtt-stop-of-a-time-is-no-stop.md)
+- [An MQTT stop waits behind other commands, or is dropped](mqtt-stop-waits-behind-other-commands.md)
 - [A stop over MQTT was dropped behind slow controllers](mqtt-stop-waits-for-other-controllers.md)
+- [An MQTT stop that also releases a button is not taken for a stop](mqtt-stop-with-a-release-is-no-stop.md)
 - [The edge node left an MQTT 5 broker with the wrong reason](mqtt5-disconnect-without-will.md)
 - [The edge node died for another host's cut, or was replaced late](n100-edge-node-dies-for-other-host.md)
 - [Sound reads and writes got exceptions](n103-sound-requests-get-exceptions.md)
@@ -250,6 +334,7 @@
 - [A retained command was carried out](n98-retained-command.md)
 - [Over 32 subscribers starved](n99-over-32-subscribers-starve.md)
 - [A new global takes a panel's stop](new-global-takes-a-short-name.md)
+- [A deploy of another list of tags makes MQTT drop a slow controller's stops](new-list-makes-mqtt-drop-a-stop.md)
 - [A panel's older write replaces a later one after a new run, or at another address](new-run-forgets-panels-writes.md)
 - [A tag that had just been born refused MQTT commands](newborn-tag-refuses-commands.md)
 - [A tag leads to the member of a structure that is named like its PROGRAM](one-name-for-two-variables.md)
@@ -259,10 +344,12 @@
 - [vplc-opcua died if a session ended during its login](opcua-dies-in-a-login.md)
 - [One Read ended vplc-opcua](opcua-dies-of-a-range.md)
 - [OPC UA dropped writes when several sessions wrote at once](opcua-ids-age-in-the-queue.md)
+- [OPC UA items of a tag's other attributes miss changes, and can end the gateway](opcua-items-of-other-attributes.md)
 - [An OPC UA login waits for the slowest controller](opcua-login-waits-for-slowest.md)
 - [A look-up by browse paths stalled every OPC UA client](opcua-paths-stall-all-clients.md)
 - [An OPC UA read denied a write whose outcome was unknown](opcua-read-denies-an-unknown-write.md)
 - [A small delay of an OPC UA request excused a long one](opcua-small-delay-excuses-a-long-one.md)
+- [An OPC UA session's stop waits behind its earlier press](opcua-stop-waits-behind-a-press.md)
 - [OPC UA tags stayed Bad after one slow line](opcua-tags-stay-bad.md)
 - [A frozen OPC UA instance made a write after its timeout](opcua-write-outlives-a-freeze.md)
 - [Subscriptions with no session locked other OPC UA clients out](orphaned-subscriptions-lock-others-out.md)
@@ -273,7 +360,11 @@
 - [A panel's stop was lost beside a bad setpoint](panel-stop-is-lost-beside-bad-value.md)
 - [A panel that polls with no pause is refused once after each other panel's write](panel-that-never-pauses-is-refused.md)
 - [A panel's cyclic write starved queued writes](panel-write-starves-queued-writes.md)
+- [A panel's late write undoes a later write of another client](panels-late-write-undoes-another-protocols.md)
+- [Panels that write only their own values get exception 6](panels-with-own-values-are-refused.md)
 - [With the listed ports, every host took the panels' address](ports-lack-vrrp.md)
+- [A press or a force is made after its client has given it up](press-or-force-is-made-after-its-client-gave-up.md)
+- [Presses of several clients fail every deploy](presses-starve-a-deploy.md)
 - [A pulse stayed on if its end came with a bad value](pulse-with-bad-value-stays-on.md)
 - [Readers blind the panels](readers-blind-the-panels.md)
 - [`a <= Level` and `Level >= a` differ for a REAL](real-comparison-depends-on-side.md)
@@ -297,6 +388,7 @@
 - [Writes to slow controllers kept out an MQTT stop](slow-controllers-fill-the-share.md)
 - [A reader's slow subscriptions held up a stop](slow-lists-hold-up-a-stop.md)
 - [A slow task missed MQTT pulses](slow-task-misses-mqtt-pulse.md)
+- [A Stop press is refused, or expires behind an earlier one](stop-press-is-refused-or-expires.md)
 - [Streams end a limited host](streams-end-a-limited-host.md)
 - [A host serves fewer large streams than was promised](streams-share-too-little-room.md)
 - [Streams took a gigabyte](streams-take-a-gigabyte.md)
@@ -313,7 +405,6 @@
 
 - [A device that a deploy adds loses its `word_order`](added-device-loses-its-word-order.md)
 - [Adding a host ended the run of every stopped controller](added-host-ends-stopped-run.md)
-- [An OSRI or CTUD that a deploy adds fires at once](added-one-shot-fires-at-once.md)
 - [An address in a `DWORD` overwrites another variable after a deploy](address-in-an-integer.md)
 - [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
 - [Axes go on after a time with no scan](axes-go-on-after-a-gap.md)
@@ -340,10 +431,12 @@
 - [Copies of the revisions passed for a shared folder](copies-pass-for-a-shared-folder.md)
 - [Couplers got each other's outputs after a change](couplers-change-places.md)
 - [A cut backup is restored as whole](cut-backup-stays.md)
+- [The death of etcd's leader failed a revocation or a deploy](dead-etcd-leader-fails-a-write.md)
 - [A slow deploy recorded a number that had been deleted](deleted-number-is-recorded-again.md)
 - [A deploy accepted a plant that did not work as described](deploy-accepts-what-does-not-work.md)
 - [A deploy gave a false count, failure or advice](deploy-answers-falsely.md)
 - [A deploy from an older folder brings back a line that a colleague deleted](deploy-brings-back-a-deleted-line.md)
+- [A deploy drops the latched pulses that wait for a slow task](deploy-drops-a-slow-tasks-pulses.md)
 - [`vplc coupler` just after a deploy said that the field was not running](deploy-drops-callers-of-a-field.md)
 - [An unrelated deploy makes a valid reference NULL](deploy-empties-a-reference.md)
 - [A deploy freezes a quick sliced task behind a slow one](deploy-freezes-a-quicker-task.md)
@@ -355,6 +448,7 @@
 - [A new instance that its owner's `FB_init` enters in a list never runs](entered-instance-never-runs.md)
 - [A full etcd stayed full, and two plants shared keys](etcd-stays-full-or-is-shared.md)
 - [A test waited for a full etcd to be healthy](etcd-test-waits-for-health.md)
+- [A deploy exited with a bare refusal, though it was recorded](failed-deploy-hides-its-record.md)
 - [A deploy that had failed took effect later, with no word of that](failed-deploy-takes-effect-later.md)
 - [A stopped deploy that lowered the number of seats let an old run start unasked](fewer-seats-start-old-run.md)
 - [A field gains two threads for each deploy that adds a controller](field-gains-threads.md)
@@ -363,10 +457,12 @@
 - [A field takes a revision that the hosts refuse](field-takes-a-refused-revision.md)
 - [A hyphen in a file's name spoils tags and the backup](file-name-spoils-a-tag.md)
 - [A variable that gets its first address overwrites a retained one](first-address-covers-a-retained-value.md)
+- [A first stopped deploy at a desk exited with 0, and the hosts started the old program](first-stopped-deploy-is-on-no-disk.md)
 - [One flipped bit in a copy of a revision drove another output](flipped-bit-in-a-kept-revision.md)
 - [A folder that cannot tell its base can undo a change](folder-that-cannot-tell-its-base.md)
 - [A deploy moved a force to another variable](force-moves-with-an-alias.md)
 - [A former host that could start nothing held up a boot without etcd](former-host-holds-up-boot.md)
+- [One full disk blocked every deploy, and its host no longer booted](full-disk-blocks-a-deploy.md)
 - [A deploy that makes a program larger ends every host that is short of memory](growing-deploy-ends-every-host.md)
 - [Each deploy that adds variables leaves two images behind](growing-deploys-keep-two-images.md)
 - [A controller that was healed gets no seat on an added host or witness](healed-controller-gains-no-seat.md)
@@ -375,10 +471,12 @@
 - [A state is saved under the layout of an earlier program with the same id](id-omits-names.md)
 - [The description's `initial` did not reach what is worked out from it](initial-misses-dependants.md)
 - [A plant of 0.4.0 that was never deployed does not pair if its `initial` feeds another value](initial-parts-undeployed-hosts.md)
+- [An interrupted `backup --all` blocked its folder](interrupted-backup-blocks-its-folder.md)
 - [Consent covered losses that nobody saw, and a repeated rollback undid itself](kb13-consent-and-repeated-rollback.md)
 - [Stored revisions keep wrong meanings until the next deploy (KB14)](kb14-stored-revisions-keep-old-meanings.md)
 - [KB34: whoever could write to a `revisions` folder chose the programs](kb34-revisions-folder-is-unsigned.md)
 - [A deploy could succeed with the old program alive](kb9-deploy-succeeds-with-old-program-alive.md)
+- [After a hold, `--keep-revisions 2` deleted what a rollback needs](keeping-two-revisions-breaks-the-rollback.md)
 - [Two stopped deploys left a controller's last disk unmarked](last-disk-after-two-stopped-deploys.md)
 - [With its last disk lost and no etcd, a controller began afresh unasked](last-disk-without-etcd.md)
 - [A host that missed the last deploy refuses the right files](late-host-refuses-the-right-files.md)
@@ -421,10 +519,12 @@
 - [Writes landed on a tag that a deploy had withdrawn](n92-write-to-withdrawn-tag.md)
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
 - [A new period delays a slow task](new-period-delays-a-slow-task.md)
+- [After `operate.token` was replaced, hosts with no gcc exited while etcd was down](new-token-voids-the-hosts-code.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [A command of the earlier release took a committed plant back to the old rules](old-command-lowers-the-level.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
+- [A deploy of the earlier release could be recorded and never finished](old-deploy-cannot-be-finished.md)
 - [Going back to files started the first day's program](old-files-replace-a-deployed-program.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [Amendments from before a rebuild take a controller off its hosts](old-healing-evicts-a-rebuilt-controller.md)
@@ -434,6 +534,7 @@
 - [An OPC UA write can pass after a deploy has forbidden it](opcua-write-after-writable-is-gone.md)
 - [A machine with an old description said that the whole plant was well](outdated-desk-overlooks-a-controller.md)
 - [A host gave up a controller's only seat on the word of an outdated peer](outdated-peer-costs-a-seat.md)
+- [A primary that has missed a deploy mistakes what is a press](outdated-primary-mistakes-a-press.md)
 - [The program view keeps its mark and names through a deploy](page-mark-after-a-deploy.md)
 - [Permits went by the count of skipped revisions](permits-go-by-revision-numbers.md)
 - [With etcd down, a command or a field went by another plant's revision](plants-share-a-cached-revision.md)
@@ -460,10 +561,13 @@
 - [A removed host that could run nothing held up a boot without etcd](removed-host-holds-up-boot.md)
 - [A removed action that is a `VAR_IN_OUT` stays on](removed-in-out-action-stays-on.md)
 - [A host did not restart once a controller and its program had left the files](removed-program-keeps-host-down.md)
+- [A removed coupler with the same settings made deploys need a stop](removed-twin-blocks-a-deploy.md)
 - [After a rename, a pull and a deploy undo a fix or leave an edit behind](rename-and-pull-undo-a-fix.md)
 - [A renamed plant ran its old program](renamed-plant-keeps-its-old-program.md)
+- [A repeated `--rollback --undo` reversed itself](repeated-undo-flips-back.md)
 - [A new `after_power_loss = "restart"` started a lost machine after lost revisions](restart-after-lost-revisions.md)
 - [A backup and restore change a time of day that is past midnight](restore-changes-a-late-time-of-day.md)
+- [A restore counts a forced variable as restored](restore-counts-a-forced-value.md)
 - [A restore gives a chart two active steps](restore-gives-two-active-steps.md)
 - [A restore went by number where a deploy goes by name](restore-goes-by-number.md)
 - [A restore puts a value into an instance that is named like its PROGRAM](restore-into-a-namesake.md)
@@ -471,6 +575,7 @@
 - [A restore leaves ramps, blinkers and steps on the old clock](restore-keeps-the-old-clock.md)
 - [A restore lacks a deploy's rules for indexes, charts and hidden state](restore-lacks-the-rules-of-a-deploy.md)
 - [A restore leaves a Logix axis running](restore-leaves-a-logix-axis-running.md)
+- [A restore, or the release of a force, leaves a button on](restore-or-release-leaves-a-button-on.md)
 - [A restore puts a `TON`'s state into a `TOF`](restore-puts-a-ton-into-a-tof.md)
 - [A restore sets a member that is now `NON_RETAIN`](restore-sets-unretained-member.md)
 - [A restore spoils memory that is declared twice](restore-spoils-overlaid-values.md)
@@ -482,8 +587,9 @@
 - [Hosts that a deploy brought back started their old run unasked](returning-hosts-start-old-run.md)
 - [A revision's number that was given out again ran the old program](reused-revision-number.md)
 - [Revisions that were put back made hosts give up the newest state, or blocked every deploy](revisions-put-back-set-a-state-aside.md)
-- [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
+- [A revocation during the holder's deploy left one host on a void revision](revocation-during-a-deploy.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
+- [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
 - [A host with no seat serves an outdated Modbus map](seatless-host-serves-old-map.md)
@@ -538,6 +644,7 @@
 - [A device is read before its `setup`](device-is-read-before-its-setup.md)
 - [A device that tripped during a shutdown is not locked at the next start](device-left-on-is-not-locked.md)
 - [A line with stock devices is `protected` before its restarted tie-breaker can vote](device-line-is-protected-before-its-tie-breaker-votes.md)
+- [Stock devices kept the watchdog from before a deploy](devices-keep-an-old-watchdog.md)
 - [A field that was told to let go misses the rollback](dismissed-field-misses-rollback.md)
 - [A reset that had failed was carried out later](failed-reset-carried-out-later.md)
 - [A failed request in a drain locks nothing](failure-in-a-drain-locks-nothing.md)
@@ -570,6 +677,7 @@
 - [A move by the second address gives a device two controllers](move-by-second-address.md)
 - [A move to another field ends with status 3](move-to-a-field-ends-in-doubt.md)
 - [A device that moves away from its hosts gets two writers](moved-device-gets-two-controllers.md)
+- [A second scanner hid that an adapter's connection had ended](multicast-hides-a-dead-connection.md)
 - [A storm on one network delayed scans on the other](multicast-storm-delays-the-other-network.md)
 - [Checks of word order, overlap and wiring missed variables](n39-checks-miss-located-variables.md)
 - [A field with another map gave each device another's outputs](n51-field-on-another-map-crosses-outputs.md)
@@ -598,16 +706,18 @@
 - [A deploy that passed a device between controllers exited with 1](passed-device-times-deploy-out.md)
 - [A `stay_safe` machine started when its field came back](permit-outlives-a-start.md)
 - [A program runs on zeros in place of a new device's inputs](program-runs-without-a-new-device.md)
-- [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
 - [Protected two periods early](protected-two-periods-early.md)
+- [A station behind a queue served on old inputs](queued-station-serves-on-old-inputs.md)
 - [A field's read-back locks a device that does not answer it](read-back-locks-a-device.md)
 - [A `stay_safe` device that reboots during a takeover is not locked](reboot-in-a-takeover-locks-nothing.md)
 - [A `stay_safe` motor starts by itself after its device has rebooted](rebooted-device-is-not-locked.md)
 - [A removed adapter blocks its own return](removed-adapter-blocks-its-return.md)
 - [Fixed: a field switched off a controller's last voter](removed-coupler-is-last-voter.md)
 - [A removed device that misses one request is left on](removed-device-is-left-on.md)
+- [A removed device wrote over the one that was added at its address](removed-device-writes-over-its-successor.md)
 - [Devices that are given by name get each other's outputs](renumbered-devices-swap-outputs.md)
 - [A name that gets another address leaves the old device on](repointed-name-leaves-a-device-on.md)
+- [On loopback, the rest of a batch left after its deadline](rest-of-a-batch-leaves-late.md)
 - [Adapters stop for good when the routing rules go](routing-rules-are-not-renewed.md)
 - [An output stayed on behind a dead neighbour](safe-waits-for-dead-neighbour.md)
 - [A stock device's `latch` loses the pulses of a short wait](short-wait-drops-a-devices-pulse.md)
@@ -628,7 +738,7 @@
 - [A field that was stopped in order drops a motor that has moved](stopped-field-drops-a-moved-motor.md)
 - [A primary whose card sends nothing keeps its devices for good](stuck-card-keeps-the-devices.md)
 - [A successor does not trip an adapter whose inputs are idle](successor-ignores-idle-inputs.md)
-- [A takeover loses a pulse on a stock device's latched input](takeover-loses-a-devices-pulse.md)
+- [A takeover soon after a shorter period froze the devices](takeover-waits-for-an-ended-lease.md)
 - [A race of test connections moves controllers with no fault](test-connections-race.md)
 - [Two fields fight for a device without end](two-fields-fight-without-end.md)
 - [Units that died together tripped a healthy neighbour](units-that-die-together-trip-a-neighbour.md)
@@ -678,9 +788,7 @@
 - [CODESYS's RTC never starts](codesyss-rtc-never-starts.md)
 - [A carry converts a value that should keep its bits](conversion-of-an-unchanged-value.md)
 - [Conversions of text differed](conversions-of-text-differed.md)
-- [COP reads inputs that nothing wires, or members in no known order](copy-reads-unwired-inputs.md)
 - [A deploy left a method's `VAR_IN_OUT` NULL, with no consent](deploy-empties-a-methods-in-out.md)
-- [A DIV block keeps EnableOut set after a division by 0](division-by-zero-keeps-enable-out.md)
 - [Renaming an enumerator sent a running machine to its first state](dropped-state-is-not-announced.md)
 - [A duration in a string was cut at its first blank](duration-cut-at-a-blank.md)
 - [A new value of an enumeration gives each product another's recipe](enumeration-shifts-an-array.md)
@@ -710,6 +818,7 @@
 - [A Logix axis that was virtual cannot be switched off](logix-axis-stays-virtual.md)
 - [Logix bytes that no member names are lost](logix-bytes-between-members.md)
 - [A new Logix program inherits the tags of a removed one](logix-program-inherits-tags.md)
+- [A long literal is refused for a constant in-out string](long-text-for-a-constant-in-out.md)
 - [Many TO_STRING calls stall the compiler](many-to-string-calls-stall-the-compiler.md)
 - [Mixed signs gave other values](mixed-signs-gave-other-values.md)
 - [An action that moves to another step stays on](moved-action-stays-on.md)
@@ -754,6 +863,7 @@
 - [A sliced task undoes what others wrote to the other bits of an output word](sliced-task-undoes-other-bits.md)
 - [A short function takes minutes to compile once it is in a slow task](sliced-unit-compiles-for-minutes.md)
 - [Slow task loses latched pulses](slow-task-loses-latched-pulses.md)
+- [A slow task misses presses, by its kind or its way of reading them](slow-task-misses-presses-by-its-way-of-reading.md)
 - [Some ordinary text of CODESYS is refused](some-ordinary-text-of-codesys-is-refused.md)
 - [Some text of OpenPLC 3 is refused](some-text-of-openplc-3-is-refused.md)
 - [A start drops a retained chart's active step, and the batch never ends](start-drops-an-active-step.md)
@@ -775,6 +885,7 @@
 ### Links
 
 - [A PROGRAM that is added to a receiver puts a held link back to `initial`](added-program-resets-a-held-link.md)
+- [A button that a link once took stays on](button-that-a-link-once-took-stays-on.md)
 - [Dead senders block drains](dead-senders-block-drains.md)
 - [A held link that is added in a stop is not waited for](held-link-added-in-a-stop.md)
 - [Held link runs on a declared value](held-link-runs-on-a-declared-value.md)
@@ -797,7 +908,6 @@
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
 - [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 - [A wired output member hid values of the variables within it](wired-output-hides-its-variables.md)
-- [A write message sends 0 after a restart](write-message-forgets-its-value.md)
 - [A write message that goes nowhere gets no warning](write-message-to-nowhere.md)
 
 ### Starts and disks
@@ -811,6 +921,7 @@
 - [A clean stop on a full disk lost scans, with exit status 0](clean-stop-beside-full-disk.md)
 - [With a clock that is behind, a resume said "saved 0.0 s ago", and did not name an empty disk](clock-behind-hides-loss-in-resume.md)
 - [A rebuilt plant with no `name` lacked its machine code](code-is-signed-for-a-folders-name.md)
+- [A confirmed press for a slow task is lost in a power cut](confirmed-press-is-lost-in-a-power-cut.md)
 - [A cut-off host advised a forced resume of a running controller](cut-off-host-advises-force.md)
 - [Cycles repeated after a resume if the calendars had gone back](cycles-repeat-after-a-clock-is-set-back.md)
 - [Cycles begin again when a resume finds no state at all](cycles-repeat-after-all-state-is-lost.md)
@@ -825,10 +936,12 @@
 - [Standbys that an edit adds stand in for the only disk](edited-in-standbys-stand-in.md)
 - [An EDS file in UTF-8 has garbled names](eds-in-utf8-is-garbled.md)
 - [A host exits with 0 though a controller will need a resume](failed-shutdown-exits-with-0.md)
+- [After a failed sync and a restart, a host appends behind a hole](failed-sync-poisons-the-log.md)
 - [A fault reached the disks up to 0.6 s late](fault-is-saved-late.md)
 - [The resume of a fault sets `LOST_SCANS()` to 0](fault-resume-forgets-lost-scans.md)
 - [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
 - [A forced resume succeeded, and the program never ran](forced-resume-beside-a-doubted-log.md)
+- [A force is gone after a shutdown or a new run, and the machine runs](forces-vanish-at-a-start.md)
 - [Another plant's disk brought its program and its tokens](foreign-disk-brings-more-than-its-log.md)
 - [Another plant's disk won a resume over two good ones](foreign-disk-wins-a-resume.md)
 - [A former host's disk undoes confirmed writes](former-host-undoes-writes.md)
@@ -898,6 +1011,7 @@
 - [A faulted controller with a long period could not be resumed over HTTP](slow-controller-cannot-be-resumed.md)
 - [A power cut loses two seconds, with no alarm before it](sluggish-disk-raises-no-alarm.md)
 - [A start drops a stored value that has lost its `RETAIN`](start-drops-what-lost-its-retain.md)
+- [Beside a standby whose disk is full, a stop has no outcome](stop-beside-a-full-disk.md)
 - [A stop that one disk has is undone by its rollback](stop-on-one-disk.md)
 - [Removing a standby's host from a stopped plant left a write on one disk, unmarked](stopped-removal-leaves-one-disk.md)
 - [The survivor of two hosts confirms writes on one disk](survivor-confirms-on-one-disk.md)
@@ -916,8 +1030,8 @@
 - [Captures and the program view miss values of wired tags](captures-miss-wired-values.md)
 - [Captures could take a host past 256 MB](captures-past-256-mb.md)
 - [Condition past the rate leaves no trace](condition-past-the-rate-leaves-no-trace.md)
-- [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [`needs_consent` never ended in the history](consent-alarm-never-ends.md)
+- [A continuous task, or one with SINGLE, misses latched pulses and trips](continuous-task-misses-pulses-and-trips.md)
 - [Cut off host lists no conditions](cut-off-host-lists-no-conditions.md)
 - [A dead rack left a host out of the history](dead-rack-leaves-host-untold.md)
 - [Beside two event tasks a deploy never takes effect](deploy-beside-event-tasks-never-ends.md)
@@ -925,6 +1039,7 @@
 - [The list gave no reason for a dropped capture](dropped-capture-has-no-reason.md)
 - [`/v1/events` said too early that there were no more](events-end-too-early.md)
 - [A fault's event named the line of an older source](fault-event-has-old-line.md)
+- [The fault page promised more than the known issues allow](fault-page-promises-too-much.md)
 - [Firewall hides a dead network](firewall-hides-a-dead-network.md)
 - [Folded events took another kind's name](folded-events-change-kind.md)
 - [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
@@ -941,6 +1056,7 @@
 - [One alert was lost, and another was false](n109-lost-and-false-alerts.md)
 - [A torn audit line spoiled the next, and a stranger put terminal controls into `vplc events`](n27-torn-audit-line-and-controls.md)
 - [The status said `protected` of an empty standby](n84-protected-by-empty-standby.md)
+- [One stop of a lost controller is six events](one-hold-is-six-events.md)
 - [The page's buttons acted late through a frozen host](page-change-waits-in-frozen-host.md)
 - [A demo of the example line has empty pictures](page-demo-without-pictures.md)
 - [The page did not report a Stop that failed after its page was left](page-hides-a-failed-stop.md)
@@ -955,6 +1071,7 @@
 - [The keyboard could not reach older captures](page-reorders-captures.md)
 - [The page said seven things that were not so](page-says-what-is-false.md)
 - [A short name of a host was too small to tap](page-short-host-names.md)
+- [A confirmed press has no edge, since the pause before it was lost](press-has-no-edge-after-a-stop.md)
 - [Pulses of two tags in one command lose their order](pulses-of-one-command-lose-their-order.md)
 - [Removed controllers captures](removed-controllers-captures.md)
 - [A renamed or added event task runs with no edge](renamed-event-task-runs.md)
@@ -966,6 +1083,7 @@
 - [A silent name server held up the status and a stop](silent-name-server-holds-up-status.md)
 - [Slow task misses the trip bit](slow-task-misses-the-trip-bit.md)
 - [One stale moment froze the time stamps](stale-moment-freezes-times.md)
+- [A Start is made after a later confirmed Stop](start-is-made-after-a-later-stop.md)
 - [The status called a running controller `starting`](starting-while-it-runs.md)
 - [A status can lag behind the outputs, or run ahead of them](status-lags-or-leads.md)
 - [The status shows the period of the local file](status-shows-the-files-period.md)
@@ -1009,6 +1127,7 @@
 - [Small reads of a large program caused takeovers](n87-small-read-copies-image.md)
 - [A wired input stayed good while its coupler was dead](n93-wired-input-stays-good.md)
 - [A notice switched off the wrong coupler](notice-switches-off-wrong-coupler.md)
+- [After a port had been down, a takeover took old frames for new](old-frames-wait-behind-an-error.md)
 - [A server from before a rebuild took couplers, and served an old Modbus map](old-server-after-a-rebuild.md)
 - [One port segment takes a hosts network](one-port-segment-takes-a-hosts-network.md)
 - [A lane took its own scan for trouble](own-scan-counts-as-lag.md)
@@ -1052,6 +1171,7 @@
 - [Trips are miscounted](trips-are-miscounted.md)
 - [Under loss, a standby joined fragments of two encodings of one scan](two-encodings-are-joined.md)
 - [A wait for a standby sends no `safe`](wait-for-standby-leaves-devices-on.md)
+- [A deploy that widens a large array starts a storm of takeovers](widened-array-storms-its-lane.md)
 - [Drains and turns count a witness as a standby](witness-counts-as-a-standby.md)
 - [One rack's loss stopped a controller with no couplers](witness-shares-a-rack.md)
 - [A write that waited in vain for a standby ended as `unknown`](write-without-standby-ends-unknown.md)
