@@ -15,6 +15,7 @@ Arriving inputs passed for proof that a connection was open and that its inputs 
 | The same Forward_Open again | Chosen. An open connection gives "duplicate", on which replacing a connection already relies. If it has ended, the answer is the new connection |
 
 It costs each multicast adapter that has outputs one short TCP session a second, in the thread's leisure, and the adapter may count the refusals.
+The first build tripped the adapter 3 s after each takeover: a successor that hears multicast inputs had never needed to announce its address, so the answers went to the last primary. It now sends ARP before its first call.
 An adapter that answers nothing three times in a row trips. One that only has no room for a session does not, and is not called safe meanwhile.
 If the answer that opens a new connection is lost, that one passes for the old until it times out, after 10 s.
 

@@ -70,6 +70,10 @@ struct Reading {
   bool is_reopened = false;
   /// The driver's readings began right after the last that it has inherited.
   bool is_seamless = false;
+  /// Of a device that sends its inputs unasked: more than one packet is missing before these.
+  bool follows_a_gap = false;
+  /// The device says that it does not take what was `written`.
+  bool is_refused = false;
 
   [[nodiscard]] bool is_safe() const { return written == Writing::safe && !is_unconfirmed; }
 };

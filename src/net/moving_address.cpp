@@ -12,6 +12,7 @@
 #include <array>
 
 #include "net/expiry.hpp"
+#include "net/link_socket.hpp"
 #include "net/netlink.hpp"
 #include "os/clock.hpp"
 
@@ -93,8 +94,12 @@ MovingAddress::MovingAddress(std::uint32_t ip, const Route& route) : ip_(ip) {
                                        BPF_STMT(BPF_RET | BPF_K, 0)}};
   const sock_fprog filter{only_own.size(), only_own.data()};
   setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
-  const sockaddr_ll link{AF_PACKET, htons(ETH_P_ARP), route.interface_index};
-  os::checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link), sizeof link), "ARP");
+  stay_on(route);
+}
+
+void MovingAddress::stay_on(const Route& route) const {
+  if (link_of(socket_.get()) != route.interface_index)
+    bind_to_link(socket_.get(), ETH_P_ARP, route.interface_index, "ARP");
 }
 
 void MovingAddress::ask_for(std::uint32_t ip, Instant lease) const {

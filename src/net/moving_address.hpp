@@ -19,6 +19,8 @@ class MovingAddress {
   /// Needs CAP_NET_ADMIN and CAP_NET_RAW, and throws std::system_error.
   MovingAddress(std::uint32_t ip, const Route& route);
 
+  /// Binds it again if its interface has left and come back. Throws std::system_error.
+  void stay_on(const Route& route) const;
   /// It is readable when `answer` has work.
   [[nodiscard]] int descriptor() const { return socket_.get(); }
   /// Asks for `ip`, whose owner so learns that the address is here. To ask for the address itself

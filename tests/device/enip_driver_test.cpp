@@ -56,6 +56,11 @@ class EnipDriver : public testing::Test, device::Listener {
     produce();
   }
 
+  void lose(std::uint32_t count) {
+    produced_ += count;
+    readings_ += count;
+  }
+
   void produce(bool runs = true) {
     now += kRpi;
     Bytes packet;
@@ -144,6 +149,14 @@ TEST_F(EnipDriver, LetsAnAdapterReturnAfterItsTimeoutThoughItMayHoldAnEarlierCon
   for (const Instant end = now + 2 * connection.timeout(); now <= end;) exchange(Writing::safe);
   EXPECT_TRUE(reading.is_reopened);
   EXPECT_FALSE(reading.is_safe());
+}
+
+TEST_F(EnipDriver, TellsOfMoreThanOneMissingPacket) {
+  for (const std::uint32_t missing : {0, 1, 2, 0}) {
+    lose(missing);
+    exchange(Writing::outputs);
+    EXPECT_EQ(reading.follows_a_gap, missing > 1);
+  }
 }
 
 TEST_F(EnipDriver, GoesByTheIntervalThatWasGranted) {

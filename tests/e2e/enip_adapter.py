@@ -66,6 +66,8 @@ class Adapter:
                                   (self.owner and self.owner[1] == triad, 0x100),
                                   (self.owner, 0x106)):
             if is_wrong:
+                if to_group and status == [0x100]:
+                    self.log("still open")
                 return struct.pack(f"<BB{len(status)}H8s2x", 1, len(status), *status, triad)
         self.owner, self.taken, self.sent, self.runs = (peer, triad), None, 2**32 - 50, False
         self.group = "239.192.1." + self.ip.rpartition(".")[2] if to_group else None

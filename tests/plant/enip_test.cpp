@@ -55,6 +55,13 @@ TEST_F(Enip, TheOriginatorIsASpareAddress) {
   expect_refusal(text(kFromEds, "", "originator = '10.0.0.9:2222'\n"), "with no port");
 }
 
+TEST_F(Enip, AConnectionWithOnlyMulticastInputsIsTakenIfThoseAreAskedFor) {
+  edit_sheet("0x44640405", "0x44240405");
+  const std::string owner = kFromEds + "connection = 'Owner'\n";
+  expect_refusal(text(owner), "must be the key or the name of one of these");
+  EXPECT_TRUE(connection(text(owner + "multicast = true")).multicast);
+}
+
 TEST_F(Enip, InputsGoToAGroupOnlyIfThatIsStatedAndTheOriginatorMoves) {
   EXPECT_FALSE(connection(text(kFromEds)).multicast);
   EXPECT_TRUE(connection(text(kFromEds + "multicast = true")).multicast);

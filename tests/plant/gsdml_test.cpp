@@ -140,6 +140,28 @@ TEST_F(Gsdml, RecordsHaveTheirDefaultsUnlessAParameterIsNamed) {
       "128:ab09ff9cc000000061622000 10:00 11:85 ");
 }
 
+TEST_F(Gsdml, EveryParameterRecordIsWrittenOrRefused) {
+  edit_file(R"(Access="read")", R"(Access="prm;read")");
+  EXPECT_THAT(records(""), HasSubstr("200:00000000"));
+  const auto with_child = [&](const std::string& child) {
+    std::string file = file_;
+    file.insert(file.find(R"(<ParameterRecordDataItem Index="11")"), child);
+    file.insert(file.find("</ApplicationProcess>"),
+                R"(<RecordDataList><ParameterRecordDataItem ID="R" Index="7" Length="1">)"
+                R"(<Ref DataType="Unsigned8" DefaultValue="42" TextId="Shared"/>)"
+                "</ParameterRecordDataItem></RecordDataList>");
+    write_file(folder_ / "a.xml", file);
+  };
+  with_child(R"(<ParameterRecordDataRef ParameterRecordDataTarget="R"/>)");
+  EXPECT_THAT(records(""), HasSubstr("7:2a"));
+  EXPECT_THAT(records("Shared = 1"), HasSubstr("7:01"));
+  for (const char* const unknown :
+       {R"(<ParameterRecordDataRef ParameterRecordDataTarget="S"/>)", "<OtherRecord/>"}) {
+    with_child(unknown);
+    EXPECT_THAT(refusal_of(""), HasSubstr("cannot tell which record"));
+  }
+}
+
 TEST_F(Gsdml, AWrongParameterListsTheRightOnes) {
   EXPECT_THAT(refusal_of("Version = 1"), AllOf(HasSubstr("no parameter 'Version'"),
                                                HasSubstr("\"Offset\" = -2  # -100 to 100")));

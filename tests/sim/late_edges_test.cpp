@@ -64,6 +64,18 @@ TEST(LateEdges, ASuccessorThatIsSlowToReadRaisesTheAlarm) {
   EXPECT_TRUE(has_alarm(line));
 }
 
+TEST(LateEdges, NoPulseIsLostUntoldWhenAnyHostDiesOrStalls) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Line line(seed, kPeriod / 50);
+    Host& host = line.world.host(seed % 3);
+    seed % 2 == 0 ? host.crash() : host.freeze(kPeriod * 3 / 2);
+    constexpr std::uint32_t kPulses = 20;
+    for (std::uint32_t count = 0; count < kPulses; ++count) pulse(line, kPeriod / 12);
+    line.world.run_for(3 * kPulses * kPeriod);
+    EXPECT_TRUE(bottles(line) == kPulses || has_alarm(line)) << "seed " << seed;
+  }
+}
+
 TEST(LateEdges, NoPulseIsLostUntoldOrCountedTwiceWhateverStalls) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Line line(seed, kPeriod / 5);

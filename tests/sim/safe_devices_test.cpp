@@ -69,6 +69,18 @@ TEST(SafeDevices, AShutdownWaitsForASlowOne) {
   }
 }
 
+TEST(SafeDevices, AShutdownNamesOneThatSaysItTakesNoSafeValues) {
+  Line line;
+  line.device(kValve).takes_no_outputs = true;
+  for (const std::uint32_t host : {0, 1, 2})
+    line.world.host(host).set_presence(Presence::shutting_down);
+  line.world.run_for(12s);
+  CouplerSet left_on = 0;
+  for (const std::uint32_t host : {0, 1, 2})
+    left_on |= line.world.host(host).status(0).devices_left_on;
+  EXPECT_EQ(left_on, only(kValve));
+}
+
 TEST(SafeDevices, AWaitForAStandbyLeavesThemSafe) {
   Line line(1, kPeriod, [](auto& controller) { controller.stop_on_standby_loss = true; });
   line.world.host(2).set_presence(Presence::draining);
@@ -289,7 +301,8 @@ class GrowingLine {
       request.change = {host::edition_of(to_).id,
                         st::plan_online_change(*from_.program, *to_.program)};
     };
-    world.host(0).submit({0, prepare, 1s, [](Outcome, const Request&) {}});
+    const std::uint32_t primary = world.primary(0).value_or(0);
+    world.host(primary).submit({0, prepare, 1s, [](Outcome, const Request&) {}});
   }
   bool has_changed() { return world.status(0).edition == host::edition_of(to_).id; }
   /// The next change goes to this other program.
@@ -371,6 +384,7 @@ TEST(SafeDevices, OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried) {
     line.world.run_for(5 * kPeriod);
     line.tank().refusals = refusals;
     line.change();
+    line.world.run_for(100ms);
     line.aim_at(1);
     line.change();
     const StockDevice& twin = line.world.stock()[{1, GrowingLine::kTwin}];

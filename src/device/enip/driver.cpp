@@ -232,7 +232,7 @@ void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, In
   silent_since_ = now + legacy.input_interval_us * 1us;
   if (!is_multicast({legacy.consumer})) return;
   link_->ear = station_->station().ear_for(adapter_.ip, legacy.consumer, watchdog_, now);
-  if (!safe_.empty()) roll_call_.emplace(filters_, adapter_, station_->ip(), terms_, now);
+  if (!safe_.empty()) roll_call_.emplace(filters_, adapter_, *station_, terms_, now);
 }
 
 void Driver::link_down() {
@@ -277,9 +277,9 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
 
 void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   const Duration interval = link_->input_interval_us * 1us;
-  // One lost packet is no worse than at any other time.
+  reading_.follows_a_gap = link_->knows_input_number && inputs.number - link_->input_number > 2;
   if (link_->readings == 0 && link_->has_had_inputs)
-    reading_.is_seamless = link_->ear && inputs.number - link_->input_number <= 2;
+    reading_.is_seamless = link_->ear && !reading_.follows_a_gap;
   link_->lag.note(inputs.number - link_->input_number, came_at);
   link_->input_number = inputs.number;
   link_->knows_input_number = true;

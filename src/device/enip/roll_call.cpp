@@ -20,7 +20,10 @@ std::optional<Reply> RollCall::ask(device::Waits& waits, Instant lease, Instant 
   if (session_) return session_->step(waits, now, lease);
   if (now < due() || !waits.take_leisure()) return Reply();
   asked_at_ = now;
-  session_.emplace(filters_, adapter_, own_ip_, terms_, Session::Goal::open, now);
+  // Multicast inputs need no ARP, so the adapter may still take the last primary for the
+  // originator.
+  if (open_at_ == Instant::min() || unanswered_ > 0) station_.remind();
+  session_.emplace(filters_, adapter_, station_.ip(), terms_, Session::Goal::open, now);
   return Reply();
 } catch (const std::system_error& error) {
   // An adapter that has no room for another client still shows that this host's packets reach it.

@@ -6,15 +6,16 @@
 #include <optional>
 
 #include "device/enip/session.hpp"
+#include "device/enip/station.hpp"
 
 namespace vplc::enip {
 
 /// Asks one adapter, about once a second, whether one connection is still open.
 class RollCall {
  public:
-  RollCall(device::Filters& filters, Address adapter, std::uint32_t own_ip, const Terms& terms,
-           Instant now)
-      : filters_(filters), adapter_(adapter), own_ip_(own_ip), terms_(terms), asked_at_(now) {}
+  RollCall(device::Filters& filters, Address adapter, const Station::User& station,
+           const Terms& terms, Instant now)
+      : filters_(filters), adapter_(adapter), station_(station), terms_(terms), asked_at_(now) {}
 
   /// The next call is at that time at the latest, unless there has been one since.
   void want(Instant time) { wanted_at_ = time; }
@@ -35,7 +36,7 @@ class RollCall {
 
   device::Filters& filters_;
   Address adapter_;
-  std::uint32_t own_ip_;
+  const Station::User& station_;
   const Terms& terms_;
   std::optional<Session> session_;
   Instant asked_at_;

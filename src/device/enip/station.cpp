@@ -40,6 +40,11 @@ std::shared_ptr<device::Table> Station::make_table(os::Descriptor socket, Instan
   return std::make_shared<device::Table>(device::frames_over(std::move(socket)), key, strays, now);
 }
 
+bool Station::stay_on(const net::Route& route) {
+  moving_.value().stay_on(route);
+  return std::exchange(interface_, route.interface) != route.interface;
+}
+
 std::shared_ptr<Ear> Station::ear_for(std::uint32_t adapter, std::uint32_t group, Duration watchdog,
                                       Instant now) {
   std::shared_ptr<Ear> ear = ears_[{adapter, group}].lock();
@@ -169,12 +174,13 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
                     format_ip(originator), route->interface));
   }
   const auto [station, is_new] = stations_.try_emplace(key, originator, route->interface, route);
-  if (is_new) {
+  // The rules that let the address in name the interface.
+  if (is_new || station->second.stay_on(*route)) {
     filters_.also_renew([originator, way = *route](const os::Descriptor& kernel) {
       net::let_in(kernel, originator, way);
     });
   }
-  return *(found_[{adapter, originator}] = &station->second);
+  return *(newest_[originator] = found_[{adapter, originator}] = &station->second);
 }
 
 Station* Stations::last_towards(std::uint32_t adapter, std::uint32_t originator) const {
@@ -182,9 +188,9 @@ Station* Stations::last_towards(std::uint32_t adapter, std::uint32_t originator)
   return found != found_.end() ? found->second : nullptr;
 }
 
-Station* Stations::moving_at(std::uint32_t originator) {
-  const auto found = stations_.upper_bound({originator, 0});
-  return found != stations_.end() && found->first.first == originator ? &found->second : nullptr;
+Station* Stations::moving_at(std::uint32_t originator) const {
+  const auto found = newest_.find(originator);
+  return found != newest_.end() ? found->second : nullptr;
 }
 
 }  // namespace vplc::enip

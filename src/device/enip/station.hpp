@@ -53,6 +53,8 @@ class Station {
   /// An address that is one controller's alone has an `interface`. It moves if there is a `route`.
   Station(std::uint32_t ip, std::string interface, const std::optional<net::Route>& route);
 
+  /// For a moving address, whose interface may have been away. True if that has a new name.
+  bool stay_on(const net::Route& route);
   /// All who hear that adapter in that group share one. Throws std::system_error.
   std::shared_ptr<Ear> ear_for(std::uint32_t adapter, std::uint32_t group, Duration watchdog,
                                Instant now);
@@ -96,8 +98,8 @@ class Stations {
   Station& towards(std::uint32_t adapter, std::uint32_t originator);
   /// What that last gave, or null. It spares a takeover a look at each route.
   [[nodiscard]] Station* last_towards(std::uint32_t adapter, std::uint32_t originator) const;
-  /// Null unless that address moves, and `towards` has made its station.
-  Station* moving_at(std::uint32_t originator);
+  /// The one that `towards` last gave for that address, if that moves. Or null.
+  [[nodiscard]] Station* moving_at(std::uint32_t originator) const;
 
   device::Outbox outbox;
 
@@ -107,6 +109,8 @@ class Stations {
   std::map<std::pair<std::uint32_t, int>, Station> stations_;
   /// By adapter and originator, for addresses that move.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Station*> found_;
+  /// By originator. An earlier route may have led to another.
+  std::map<std::uint32_t, Station*> newest_;
 };
 
 }  // namespace vplc::enip

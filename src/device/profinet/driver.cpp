@@ -233,6 +233,7 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
   link_->heard_after = std::max(link_->heard_after, after);
   const Instant came_at = std::clamp(now - frame.age, std::min(link_->heard_after, now), now);
   link_->lag.note(step, came_at);
+  reading_.follows_a_gap = step * kTick > station_.cycle * 5 / 2;
   silent_since_ = came_at + station_.cycle;
   if (link_->announce_at != kNever) {
     link_->announce_at = now < link_->contested_until ? silent_since_ + station_.cycle : kNever;
@@ -291,6 +292,7 @@ void Driver::take(const Inputs& inputs, Instant now) {
   has_judged_ = has_judged_ || link.may_serve || trips;
   reading_.began = std::min({link.heard_after, now - link.lag.excess(),
                              reading_.written == Writing::nothing ? kNever : sent_at_});
+  reading_.is_refused = !takes_outputs;
   reading_.is_unconfirmed = link.heard_after < link.clear_from || !takes_outputs;
   if (link.heard_after >= link.clear_from) reading_.is_reopened = true;
   if (is_good || has_judged_) listener_.on_reading(reading_);

@@ -10,6 +10,7 @@
 #include "device/profinet/dcp.hpp"
 #include "device/profinet/octets.hpp"
 #include "device/sockets.hpp"
+#include "net/link_socket.hpp"
 #include "net/route.hpp"
 #include "os/clock.hpp"
 
@@ -18,6 +19,14 @@ namespace {
 
 constexpr int kReceiveBuffer = 1 << 20;
 constexpr int kLoopbackIndex = 1;
+
+void join(int socket, int interface, std::uint64_t mac) {
+  packet_mreq address{interface, PACKET_MR_UNICAST, ETH_ALEN};
+  std::ranges::copy(joined(Mac{mac}), address.mr_address);
+  os::checked(setsockopt(socket, SOL_PACKET, PACKET_ADD_MEMBERSHIP, &address, sizeof address),
+              "a second MAC address");
+  net::bind_to_link(socket, kEtherType, interface, "PROFINET");
+}
 
 os::Descriptor open_socket(int interface, std::uint64_t mac) {
   // With a protocol here, `bind` would wait for the kernel to unhook it.
@@ -31,13 +40,7 @@ os::Descriptor open_socket(int interface, std::uint64_t mac) {
        BPF_STMT(BPF_RET | BPF_K, UINT16_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
   device::set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER,
                      sock_fprog{only_own.size(), only_own.data()});
-  packet_mreq address{interface, PACKET_MR_UNICAST, ETH_ALEN};
-  std::ranges::copy(joined(Mac{mac}), address.mr_address);
-  os::checked(setsockopt(socket.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &address, sizeof address),
-              "a second MAC address");
-  const sockaddr_ll link{AF_PACKET, htons(kEtherType), interface};
-  os::checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&link), sizeof link),
-              "PROFINET");
+  join(socket.get(), interface, mac);
   return socket;
 }
 
@@ -56,6 +59,11 @@ Port::Port(int interface, std::uint64_t mac, bool is_filtered)
       last_ticket_((os::now() - Instant()).count()) {
   if (is_filtered) frames().note_filter();
   make_room(0);
+}
+
+void Port::stay_on(int interface) const {
+  if (net::link_of(frames().descriptor()) != interface)
+    join(frames().descriptor(), interface, mac_);
 }
 
 // Frames that come while nobody reads would only have to be thrown away in a takeover.
@@ -125,6 +133,7 @@ const Way& Ports::towards(std::uint32_t station, std::uint64_t mac) {
   if (obstacle && !obstacle->empty()) throw std::runtime_error(*obstacle);
   const int index = route->interface_index;
   Port& port = ports_.try_emplace({index, mac}, index, mac, obstacle.has_value()).first->second;
+  port.stay_on(index);
   return ways_[{station, mac}] = {&port, route->interface};
 }
 

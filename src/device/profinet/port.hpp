@@ -35,6 +35,8 @@ class Port {
   /// Needs CAP_NET_RAW, and throws std::system_error.
   Port(int interface, std::uint64_t mac, bool is_filtered);
 
+  /// Linux unbinds the socket for good if its interface leaves, even if that comes back.
+  void stay_on(int interface) const;
   [[nodiscard]] device::Frames& frames() const { return table_.frames(); }
   /// Returns how many frames nothing took. Unless it `insists`, it reads only if that woke it.
   std::uint64_t read(device::Waits& waits, bool insists, Instant now);

@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration kBetweenAnswers = 100ms;
 constexpr int kMostAnswers = 6;
 constexpr Duration kBetweenReads = 250ms;
+constexpr Duration kLongestBetweenReads = 32s;
 constexpr Duration kLastRepeatOfReady = 5s;
 /// The history takes one alarm in this time, after a burst of twenty.
 constexpr Duration kPerLine = 1s;
@@ -28,7 +29,7 @@ bool Reports::take(Alarm alarm, Instant now) {
     return false;
   }
   const bool is_repeat = alarm.answer == owed.alarm.answer;
-  is_outdated_ = is_outdated_ || alarm.kind == Alarm::Kind::diagnosis;
+  if (alarm.kind == Alarm::Kind::diagnosis) is_outdated_ = has_unread_ = true;
   owed = {std::move(alarm), now};
   if (is_repeat || logged_until_ >= now + kBurst) return false;
   logged_until_ = std::max(logged_until_, now) + kPerLine;
@@ -52,7 +53,7 @@ bool Reports::step(device::Waits& waits, const Port& port, Instant lease, Instan
   std::optional<std::string> found = read_diagnoses(waits, lease, now);
   if (!is_reading() && now >= keeps_caller_until_) caller_.reset();
   if (!found) return false;
-  read_from_ = now + kBetweenReads;
+  read_from_ = now + std::max(pause_, kBetweenReads);
   diagnoses_ = std::move(*found);
   return true;
 }
@@ -67,11 +68,19 @@ std::optional<std::string> Reports::read_diagnoses(device::Waits& waits, Instant
     }
     const std::optional<Answer> answer = caller_ ? caller_->step(waits, lease, now) : std::nullopt;
     if (!answer) return std::nullopt;
-    if (answer->status == 0) return describe_diagnoses(answer->blocks);
+    if (answer->status == 0) {
+      pause_ = {};
+      has_unread_ = has_unread_ && is_outdated_;
+      return last_read_ = describe_diagnoses(answer->blocks);
+    }
   } catch (const std::runtime_error&) {
     caller_.reset();  // The connection needs no calls.
   }
-  return has_problem_ ? "a fault that it does not name" : "";
+  is_outdated_ = true;
+  pause_ = std::clamp(2 * pause_, kBetweenReads, kLongestBetweenReads);
+  if (!last_read_.empty()) return last_read_;
+  if (has_problem_) return "a fault that it does not name";
+  return has_unread_ ? "a diagnosis that it does not name" : "";
 }
 
 }  // namespace vplc::profinet

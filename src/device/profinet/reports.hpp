@@ -57,7 +57,13 @@ class Reports {
   std::optional<Caller> caller_;
   Instant keeps_caller_until_;
   Instant read_from_;
+  /// As last read, and as shown. While reads fail, the second may say that there are others.
+  std::string last_read_;
   std::string diagnoses_;
+  /// An alarm has told of a diagnosis since the last read.
+  bool has_unread_ = false;
+  /// It doubles while reads fail.
+  Duration pause_{};
 };
 
 }  // namespace vplc::profinet

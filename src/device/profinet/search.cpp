@@ -7,6 +7,7 @@
 #include "base/address.hpp"
 #include "base/station_name.hpp"
 #include "device/profinet/arp_entry.hpp"
+#include "device/sockets.hpp"
 
 namespace vplc::profinet {
 namespace {
@@ -86,18 +87,23 @@ std::optional<std::uint64_t> Search::step(Instant lease, Instant now) {
     return std::nullopt;
   }
   check(*found_);
-  if (found_->ip == ip_ || refusal_ == "") {
+  // With another netmask it will do, if that lets it answer this machine directly.
+  const bool has_address =
+      found_->ip == ip_ && ((device::own_ip_towards(ip_) ^ ip_) & found_->mask) == 0;
+  if (has_address || refusal_ == "") {
     // The kernel may know the station that this one replaces, or that nobody has answered.
     if (is_setting_ || (known_ != 0 && known_ != found_->mac))
       std::ignore = ArpEntry(ip_, interface_).forget();
     return found_->mac;
   }
-  if (!is_setting_ && !is_address_free(found_->mac, now)) return std::nullopt;
+  if (!is_setting_ && found_->ip != ip_ && !is_address_free(found_->mac, now)) return std::nullopt;
   if (!std::exchange(is_setting_, true)) {
     ticket_ = user_.new_ticket();
     tries_ = 0;
   }
   if (refusal_ || tries_++ == kMostTries) {
+    // It may answer by way of a router.
+    if (found_->ip == ip_) return found_->mac;
     throw std::runtime_error(fmt::format("it has the address {}, and takes no other: {}",
                                          format_ip(found_->ip),
                                          refusal_.value_or("it does not answer")));

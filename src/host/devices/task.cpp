@@ -50,6 +50,7 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   }
   if (has_news) steward_.take(orders.value(), now);
   if (io_ != orders.value().io) follow_names();
+  if (groups_learnt_ != orders.value().groups_learnt) join_groups(now);
   look_out(waits, now);
   for (const auto& [device, ear] : ears_) {
     if (now >= ear->listen_by()) ear->listen(now);
@@ -182,6 +183,13 @@ bool DeviceTask::prepare(std::size_t device, Instant now) {
   }
   if (!obstacle.empty()) tell(io, device, "out of reach: " + obstacle);
   return obstacle.empty();
+}
+
+void DeviceTask::join_groups(Instant now) {
+  groups_learnt_ = orders.value().groups_learnt;
+  for (std::size_t device = 0; device < devices(); ++device) {
+    if (orders.value().devices[device].group != 0) prepare(device, now);
+  }
 }
 
 std::string DeviceTask::why_no_inputs(std::size_t device) const {

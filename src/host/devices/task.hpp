@@ -59,6 +59,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// Empty unless this host does not hear that adapter's group, or the primary answers knocks at
   /// its moving address, but none of this host's.
   [[nodiscard]] std::string why_no_inputs(std::size_t device) const;
+  void join_groups(Instant now);
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
   /// The next of `untested_` is a station that has just answered, as in a suspect's proof. That
@@ -88,6 +89,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   std::array<Ways*, kMaxDirectDevices> ways_{};
   std::map<std::size_t, std::string> told_;
   std::map<std::size_t, std::shared_ptr<enip::Ear>> ears_;
+  std::uint32_t groups_learnt_ = 0;
   Knocks knocks_;
   DeviceTroubles troubles_;
   DeviceTroubles failed_ways_;

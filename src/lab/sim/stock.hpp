@@ -35,6 +35,8 @@ struct StockDevice {
   Duration hold_up{};
   /// It refuses so many more exchanges.
   int refusals = 0;
+  /// It gives its inputs, and says with them that it takes no outputs.
+  bool takes_no_outputs = false;
 };
 
 /// By the controller's id, and the device's number.

@@ -108,7 +108,8 @@ class Driver final : public device::Driver {
                 false,   orders_.number, orders_.outputs,
                 ends_at_};
     reading_->inputs.resize(map_.inputs.size);
-    if (reading_->written == Writing::nothing) return;
+    reading_->is_refused = reading_->is_unconfirmed = device.takes_no_outputs;
+    if (reading_->written == Writing::nothing || device.takes_no_outputs) return;
     Timeline& timeline = cable_.around.timeline;
     reading_->ended = ends_at_ += device.hold_up;
     const Duration trip = way + std::exchange(device.hold_up, {});

@@ -122,7 +122,7 @@ class Reader {
                         "field", "controller", "link", "expose", "modbus_server", "mqtt",
                         "networks", "eds_file", "gsdml_file", "heal_after", "trust_disks"});
     eds_files_ = read_eds_files(table, plant_.rules);
-    gsdml_files_ = read_gsdml_files(table);
+    gsdml_files_ = read_gsdml_files(table, plant_.rules);
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");

@@ -30,11 +30,14 @@ std::optional<Bytes> read_config(const Table& table) {
   return bytes;
 }
 
-eds::Offer offer_in_file(const Value& name, const Table& table, const EdsFiles& files) {
+eds::Offer offer_in_file(const Value& name, const Table& table, const EdsFiles& files,
+                         Level rules) {
   forbid(table,
          {"input_assembly", "output_assembly", "config_assembly", "input_header", "output_header"},
          "comes from the EDS file: leave it out, or choose another 'connection'");
   eds::Choices choices{.config = read_config(table)};
+  if (const auto flag = table.find("multicast"))
+    choices.multicast = rules >= Level::k0_9 && flag->boolean();
   if (const auto connection = table.find("connection")) choices.connection = connection->text();
   if (const auto parameters = table.find("parameters")) {
     if (!parameters->node().is_table()) parameters->expected("a table");
@@ -160,7 +163,7 @@ DeviceMap read_enip(const Value& value, EnipOwner owner, const EdsFiles& files, 
   device.address = addresses.claim_unit(table.require("address"), device.unit);
   const std::optional<Value> file = table.find("eds");
   const eds::Offer offer =
-      file ? offer_in_file(*file, table, files) : offer_as_stated(table, coupler);
+      file ? offer_in_file(*file, table, files, owner.rules) : offer_as_stated(table, coupler);
   if (file && offer.inputs.bytes + offer.outputs.bytes == 0)
     file->refuse("this connection has no inputs or outputs: set its sizes in 'parameters'");
   fit_size(value, offer.inputs.bytes, "inputs", coupler.inputs.size);

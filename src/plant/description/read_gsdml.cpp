@@ -72,18 +72,19 @@ Duration assemble(const toml::table& profinet, const gsdml::Catalog& catalog,
   return in_file(file_of(profinet), [&] { return gsdml::assemble(catalog, order, station, used); });
 }
 
-std::shared_ptr<const gsdml::Catalog> read_catalog(const Value& name, std::string_view bytes) {
-  return in_file(name, [&] { return std::make_shared<const gsdml::Catalog>(bytes); });
+std::shared_ptr<const gsdml::Catalog> read_catalog(const Value& name, std::string_view bytes,
+                                                   Level rules) {
+  return in_file(name, [&] { return std::make_shared<const gsdml::Catalog>(bytes, rules); });
 }
 
 }  // namespace
 
-GsdmlFiles read_gsdml_files(const Table& description) {
+GsdmlFiles read_gsdml_files(const Table& description, Level rules) {
   GsdmlFiles files;
   for (const Value& each : description.list("gsdml_file")) {
     const Table table = each.table({"name", "text"});
     const Value name = table.require("name");
-    files.emplace(name.text(), read_catalog(name, table.require("text").text()));
+    files.emplace(name.text(), read_catalog(name, table.require("text").text(), rules));
   }
   return files;
 }
@@ -99,7 +100,7 @@ Duration read_from_gsdml(const toml::table& profinet, const GsdmlFiles& files,
 
 std::string excerpt_of_gsdml(const Value& name, const std::string& bytes,
                              const std::vector<const toml::table*>& stations) {
-  const auto catalog = read_catalog(name, bytes);
+  const auto catalog = read_catalog(name, bytes, kNewestLevel);
   gsdml::Used used;
   for (const toml::table* const each : stations) {
     ProfinetStation station;

@@ -17,7 +17,7 @@ class Catalog;
 /// By the name under which the description has it.
 using GsdmlFiles = std::map<std::string, std::shared_ptr<const gsdml::Catalog>>;
 
-GsdmlFiles read_gsdml_files(const Table& description);
+GsdmlFiles read_gsdml_files(const Table& description, Level rules);
 
 /// For a `profinet` table that has a `gsdml`. Gives the station its identity and submodules, and
 /// returns the shortest cycle that it takes.

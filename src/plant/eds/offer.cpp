@@ -39,8 +39,10 @@ enum OfAssembly : std::uint8_t { kAssemblySize = 2, kMembers = 6 };
 constexpr std::uint32_t kCyclicClass1 = 1U << 1 | 1U << 16;
 constexpr std::uint32_t kInputOnly = 1U << 25;
 constexpr std::uint32_t kExclusiveOwner = 1U << 26;
-/// Each way: a fixed size, unicast, and scheduled priority.
-constexpr std::uint32_t kNeededAbilities = 0x4444'0005;
+/// A fixed size and scheduled priority each way, and unicast outputs.
+constexpr std::uint32_t kNeededAbilities = 0x4404'0005;
+constexpr std::uint32_t kMulticastInputs = 1U << 21;
+constexpr std::uint32_t kUnicastInputs = 1U << 22;
 constexpr std::uint32_t kHeaderFormat = 4;
 constexpr std::uint32_t kShortInteger = 0xC2;
 constexpr std::uint32_t kLongInteger = 0xC5;
@@ -122,11 +124,11 @@ void append(Bytes& bytes, const BitString& bits) {
   }
 }
 
-bool is_usable(const Entry& connection, std::uint32_t kinds) {
+bool is_usable(const Entry& connection, std::uint32_t kinds, std::uint32_t inputs) {
   const std::uint32_t transport = count_at(connection, kTransport);
   const std::uint32_t abilities = count_at(connection, kAbilities);
   return (transport & kCyclicClass1) == kCyclicClass1 && (transport & kinds) != 0 &&
-         (abilities & kNeededAbilities) == kNeededAbilities &&
+         (abilities & kNeededAbilities) == kNeededAbilities && (abilities & inputs) != 0 &&
          std::max(abilities >> 8 & 7, abilities >> 12 & 7) <= kHeaderFormat;
 }
 
@@ -208,15 +210,21 @@ class Resolver {
   }
 
   [[nodiscard]] const Entry& choose_connection() const {
+    std::uint32_t inputs = kUnicastInputs;
     const auto of_kinds = [&](std::uint32_t kinds) {
-      return numbered("connection manager", "connection",
-                      [&](const auto&, const Entry& entry) { return is_usable(entry, kinds); });
+      return numbered("connection manager", "connection", [&](const auto&, const Entry& entry) {
+        return is_usable(entry, kinds, inputs);
+      });
     };
+    // So `multicast` alone never chooses another connection.
+    if (choices_.multicast &&
+        (!choices_.connection.empty() || of_kinds(kExclusiveOwner | kInputOnly).empty()))
+      inputs |= kMulticastInputs;
     const Found usable = of_kinds(kExclusiveOwner | kInputOnly);
     if (usable.empty()) {
       throw InputError(
           "it offers no exclusive-owner or input-only connection that is cyclic, class 1, unicast, "
-          "scheduled and of a fixed size");
+          "scheduled and of a fixed size. One with only multicast inputs needs 'multicast = true'");
     }
     Found found = of_kinds(kExclusiveOwner);
     if (found.empty()) found = usable;

@@ -16,6 +16,8 @@ struct Choices {
   std::map<std::string, double> parameters{};
   /// In place of what the parameters make up.
   std::optional<Bytes> config{};
+  /// Its inputs are to go to a group.
+  bool multicast = false;
 };
 
 struct Offer {

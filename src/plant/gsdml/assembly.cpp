@@ -124,7 +124,7 @@ class Assembly {
     submodule.submodule_id = whole_number(item, "SubmoduleIdentNumber", UINT32_MAX);
     submodule.inputs = read_data(item.child("IOData").child("Input"), submodule.input_numbers);
     submodule.outputs = read_data(item.child("IOData").child("Output"), submodule.output_numbers);
-    submodule.records = default_records(item);
+    submodule.records = default_records(item, catalog_);
     for (const ProfinetRecord& record : submodule.records) record_bytes_ += record.data.size();
     // Each has a status byte.
     if (fitted_.size() == kMaxProfinetFrameBytes || record_bytes_ > kMostRecordBytes)

@@ -115,6 +115,7 @@ class Excerpt {
                                "DataItem",
                                "RecordDataList",
                                "ParameterRecordDataItem",
+                               "ParameterRecordDataRef",
                                "Const",
                                "Ref",
                                "MenuList",
@@ -139,7 +140,8 @@ class Excerpt {
 
 }  // namespace
 
-Catalog::Catalog(std::string_view bytes) : is_excerpt_(bytes.starts_with(kExcerptBegins)) {
+Catalog::Catalog(std::string_view bytes, Level rules)
+    : is_excerpt_(bytes.starts_with(kExcerptBegins)), rules_(rules) {
   const pugi::xml_parse_result result = load(document_, bytes);
   if (!result) {
     const std::string_view before = bytes.substr(0, result.offset);
@@ -157,6 +159,7 @@ Catalog::Catalog(std::string_view bytes) : is_excerpt_(bytes.starts_with(kExcerp
   index(kModules, "ModuleList", "ModuleItem", "ID");
   index(kSubmodules, "SubmoduleList", "SubmoduleItem", "ID");
   index(kSubmodules, "SubmoduleList", "PortSubmoduleItem", "ID");
+  index(kRecords, "RecordDataList", "ParameterRecordDataItem", "ID");
   index(kValues, "ValueList", "ValueItem", "ID");
   index(kTexts, "ExternalTextList/PrimaryLanguage", "Text", "TextId");
 }

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/level.hpp"
+
 namespace vplc::plant::gsdml {
 
 /// The elements of a catalog that some stations rest on.
@@ -15,11 +17,12 @@ using Used = std::set<pugi::xml_node>;
 
 class Catalog {
  public:
-  enum List : std::uint8_t { kModules, kSubmodules, kValues, kTexts };
+  enum List : std::uint8_t { kModules, kSubmodules, kValues, kTexts, kRecords };
 
   /// `bytes` are in the encoding that they declare. Throws InputError.
-  explicit Catalog(std::string_view bytes);
+  Catalog(std::string_view bytes, Level rules);
 
+  [[nodiscard]] Level rules() const { return rules_; }
   [[nodiscard]] pugi::xml_node identity() const { return body_.child("DeviceIdentity"); }
   [[nodiscard]] std::vector<pugi::xml_node> access_points() const;
   /// Empty if that list has none with this id.
@@ -35,8 +38,9 @@ class Catalog {
  private:
   pugi::xml_document document_;
   pugi::xml_node body_;
-  std::array<std::map<std::string_view, pugi::xml_node>, 4> lists_;
+  std::array<std::map<std::string_view, pugi::xml_node>, kRecords + 1> lists_;
   bool is_excerpt_;
+  Level rules_;
 };
 
 }  // namespace vplc::plant::gsdml

@@ -12,13 +12,32 @@
 namespace vplc::plant::gsdml {
 namespace {
 
-std::vector<pugi::xml_node> records_of(pugi::xml_node submodule) {
+/// The record that a child of a submodule's RecordDataList is, or refers to. Empty for one that the
+/// rules of release 0.8.0 leave out.
+pugi::xml_node record_for(pugi::xml_node child, const Catalog& catalog) {
+  const std::string_view kind = child.name();
+  if (kind == "ParameterRecordDataItem") return child;
+  if (catalog.rules() < Level::k0_9 || child.type() != pugi::node_element) return {};
+  const pugi::xml_attribute target = child.first_attribute();
+  if (kind == "ParameterRecordDataRef" && std::string_view(target.name()).ends_with("Target") &&
+      !target.next_attribute()) {
+    if (const pugi::xml_node record = catalog.find(Catalog::kRecords, target.value()))
+      return record;
+  }
+  throw InputError(
+      fmt::format("vplc cannot tell which record its {:.40} stands for. Describe the station by "
+                  "'submodules' with their 'records', in place of 'gsdml'",
+                  kind));
+}
+
+std::vector<pugi::xml_node> records_of(pugi::xml_node submodule, const Catalog& catalog) {
   std::vector<pugi::xml_node> records;
-  for (const pugi::xml_node each :
-       submodule.child("RecordDataList").children("ParameterRecordDataItem")) {
+  for (const pugi::xml_node child : submodule.child("RecordDataList").children()) {
+    const pugi::xml_node record = record_for(child, catalog);
+    std::string access = record.attribute("Access").as_string("prm");
+    if (catalog.rules() >= Level::k0_9) std::ranges::replace(access, ';', ' ');
     // The others are for a program to read and write.
-    if (std::ranges::count(words_in(each.attribute("Access").as_string("prm")), "prm") > 0)
-      records.push_back(each);
+    if (record && std::ranges::count(words_in(access), "prm") > 0) records.push_back(record);
   }
   std::ranges::stable_sort(records, {}, [](pugi::xml_node each) {
     return whole_number(each, "TransferSequence", UINT16_MAX, 0);
@@ -137,7 +156,7 @@ std::map<std::string_view, std::string> menus_of(pugi::xml_node record, const Ca
 std::vector<Parameter> parameters_of(std::span<Fitted> submodules, const Catalog& catalog) {
   std::vector<Parameter> all;
   for (Fitted& each : submodules) {
-    for (std::size_t number = 0; const pugi::xml_node record : records_of(each.item)) {
+    for (std::size_t number = 0; const pugi::xml_node record : records_of(each.item, catalog)) {
       auto menus = menus_of(record, catalog);
       for (const pugi::xml_node ref : record.children("Ref")) {
         if (!ref.attribute("Changeable").as_bool(true) || !ref.attribute("Visible").as_bool(true))
@@ -247,9 +266,9 @@ void set(const Parameter& parameter, const Settings::mapped_type& value, const C
 
 }  // namespace
 
-std::vector<ProfinetRecord> default_records(pugi::xml_node submodule) {
+std::vector<ProfinetRecord> default_records(pugi::xml_node submodule, const Catalog& catalog) {
   std::vector<ProfinetRecord> records;
-  for (const pugi::xml_node item : records_of(submodule)) {
+  for (const pugi::xml_node item : records_of(submodule, catalog)) {
     ProfinetRecord& record = records.emplace_back();
     record.index = whole_number(item, "Index", UINT16_MAX);
     const std::size_t length = whole_number(item, "Length", UINT32_MAX);

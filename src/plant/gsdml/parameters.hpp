@@ -20,7 +20,7 @@ struct Fitted {
 };
 
 /// With the defaults, in the order in which they are to be written. Throws InputError.
-std::vector<ProfinetRecord> default_records(pugi::xml_node submodule);
+std::vector<ProfinetRecord> default_records(pugi::xml_node submodule, const Catalog& catalog);
 
 /// Changes the records. Throws InputError, with the names or values that would be right.
 void apply(const Settings& settings, std::span<Fitted> submodules, const Catalog& catalog,

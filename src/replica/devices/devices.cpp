@@ -63,8 +63,10 @@ void Devices::reserve() {
                                 .watchdog = map.watchdog,
                                 .lease_length = Lease::length(orders_.period)}});
   }
-  for (const DeviceMap& device : io.devices)
+  for (const DeviceMap& device : io.devices) {
     orders_.devices[device.coupler].twins = twins_of(io, device);
+    if (device.enip && device.enip->multicast) multicast_ |= only(device.coupler);
+  }
 }
 
 void Devices::follow_settings() {
@@ -113,7 +115,9 @@ void Devices::inherit(const Image& image, const ScanFacts& scan) {
       neighbours_ |= only(other);
     }
   }
-  late_edges_.expect(was_halted_ ? 0 : latching(), overheard, scan.previous, scan.began);
+  // Pulses outlast a wait for inputs.
+  const bool keeps_pulses = !was_halted_ || image.ledger().awaits_inputs();
+  late_edges_.expect(keeps_pulses ? latching() : 0, overheard, scan.previous, scan.began);
 }
 
 CouplerSet Devices::latching() const {
@@ -122,10 +126,6 @@ CouplerSet Devices::latching() const {
     if (!context_.spec.io.couplers[number].latched_bits.empty()) devices |= only(number);
   }
   return devices;
-}
-
-Duration Devices::usual_pause(std::size_t number) const {
-  return std::min(2 * context_.spec.io.device_of(number)->poll, context_.spec.period * 3 / 2);
 }
 
 EdgeCounts Devices::Seen::new_edges() const {
@@ -156,7 +156,7 @@ void Devices::begin_scan(const Image& image, const ScanFacts& scan, const Couple
     const device::Reading& reading = seen.report->reading;
     const CouplerMap& map = context_.spec.io.couplers[number];
     if (!is_first && !map.latched_bits.empty())
-      seen.late = late_edges_.take(number, *seen.report, usual_pause(number), scan.began);
+      seen.late = late_edges_.take(number, *seen.report, orders_.usual_pause(number), scan.began);
     // A read need not feed the device's own watchdog.
     const bool needs_feeding = map.outputs.size > 0 && !has_bit(joining_, number);
     const Instant heard_at = needs_feeding ? seen.report->fed_at : reading.began;
@@ -190,6 +190,7 @@ void Devices::fetch(std::size_t number) {
 
 bool Devices::was_sent_safe(std::size_t number) const {
   return seen_[number].report->reading.written == Writing::safe &&
+         !seen_[number].report->reading.is_refused &&
          seen_[number].report->reading.began >= seen_[number].safe_from;
 }
 
@@ -271,7 +272,8 @@ void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record
       queue_edges(record, map.latched_bits, seen.new_edges(), seen.report->reading.inputs);
     const bool is_idle = was_halted_ && now - map.watchdog - kLongestLatchedWait > ran_at_;
     if (is_idle || !seen.was_valid) drop_pulses(record);
-    if (seen.late.may_have_lost) record.news |= kStatusLostEdges;
+    if (seen.late.may_have_lost || (seen.was_valid && seen.report->pauses != seen.pauses))
+      record.news |= kStatusLostEdges;
     // No program misses what happened before it first ran.
     if (image.ledger().unrun != 0) record.news = news;
     show_edges(record, map.latched_bits, change_inputs(image, area, map.inputs));
@@ -389,6 +391,7 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
     image.set(ledger.devices[number], record);
     seen.readings = seen.report->readings;
     seen.failures = seen.report->failures;
+    seen.pauses = seen.report->pauses;
     seen.edges = seen.report->edges;
   }
   if (ledger.final != 0) {
@@ -434,7 +437,19 @@ void Devices::on_held(ScanId scan, const Ledger& ledger) {
   if (lease_.is_own(scan)) return;
   ending_since_ = lease_ends_at_ = kNever;
   if (std::exchange(has_scanned_, false)) end_term();
+  learn_groups(ledger);
   watch_for_reboots(ledger);
+}
+
+void Devices::learn_groups(const Ledger& ledger) {
+  bool has_news = false;
+  for (const std::size_t number : Bits(multicast_)) {
+    const std::uint32_t group = device::group_in(ledger.devices[number].memory);
+    if (group != 0 && std::exchange(orders_.devices[number].group, group) != group) has_news = true;
+  }
+  if (!has_news) return;
+  ++orders_.groups_learnt;
+  port_->order(orders_);
 }
 
 void Devices::watch_for_reboots(const Ledger& ledger) {

@@ -81,6 +81,7 @@ class Devices {
     const DeviceReport* report = nullptr;
     std::uint32_t readings = 0;
     std::uint32_t failures = 0;
+    std::uint32_t pauses = 0;
     EdgeCounts edges{};
     /// It leaves service then, unless it is heard again.
     Instant stale_at = Instant::min();
@@ -103,8 +104,6 @@ class Devices {
   void judge(Image& image, std::size_t number, DeviceRecord& record, const ScanFacts& scan) const;
   void take_inputs(Image& image, std::size_t number, DeviceRecord& record, bool is_new,
                    Instant now) const;
-  /// The longest pause in reading that a handover may cost without an alarm.
-  [[nodiscard]] Duration usual_pause(std::size_t number) const;
   /// Those in service that have a `latch`.
   [[nodiscard]] CouplerSet latching() const;
   [[nodiscard]] bool is_safe(std::size_t number) const;
@@ -122,6 +121,8 @@ class Devices {
     return ending_since_ != kNever || lease_ends_at_ != kNever;
   }
   void end_term();
+  /// A standby joins the groups of its copy at once, since it may have to take over at once.
+  void learn_groups(const Ledger& ledger);
   void watch_for_reboots(const Ledger& ledger);
   void inherit(const Image& image, const ScanFacts& scan);
   /// Tells the other seats of failures that no scan knows of, in case one of them makes the next.
@@ -149,6 +150,8 @@ class Devices {
   Instant ran_at_ = Instant::min();
   /// The held scan ends the run.
   bool is_final_ = false;
+  /// The adapters with `multicast`.
+  CouplerSet multicast_ = 0;
   CouplerSet in_use_ = 0;
   CouplerSet joining_ = 0;
   Instant joining_until_ = Instant::min();

@@ -63,6 +63,13 @@ struct PortOrders {
   CouplerSet watched = 0;
   Instant watched_from = Instant::min();
 
+  /// It changes when a standby has learnt of a DeviceOrder::group from its copy.
+  std::uint32_t groups_learnt = 0;
+
+  /// The longest pause in reading that loses no more pulses than polling does.
+  [[nodiscard]] Duration usual_pause(std::size_t device) const {
+    return std::min(2 * io->device_of(device)->poll, period * 3 / 2);
+  }
   /// Having taken these orders, a port may look for the next at that time without being told.
   [[nodiscard]] Instant next_due() const {
     return has_only_adapters && served != 0 ? due + period : Instant::min();
@@ -89,6 +96,8 @@ struct DeviceReport {
   std::uint64_t rests_in = 0;
   /// Those of a device that was connected.
   std::uint32_t failures = 0;
+  /// The pauses in reading that were long enough to lose a latched pulse.
+  std::uint32_t pauses = 0;
   /// How often each latched input has changed from one reading to the next.
   std::array<std::uint32_t, kMaxLatchedBits> edges{};
   device::Memory memory{};

@@ -177,11 +177,13 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
     levels ^= bit(i);
     if (report.readings > 0) ++report.edges[i];
   }
+  if (!bits.empty() && follows_a_pause(reading)) ++report.pauses;
   report.reading = reading;
   ++report.readings;
   report.read_at = steward.now_;
   report.first_read_at = std::min(report.first_read_at, report.read_at);
-  if (reading.written != device::Writing::nothing) report.fed_at = reading.began;
+  if (reading.written != device::Writing::nothing && !reading.is_refused)
+    report.fed_at = reading.began;
   const PortOrders& orders = steward.orders_;
   if (orders.is_last && reading.number == orders.cycle && steward.passed_on_ == orders.cycle &&
       !orders.io->device_of(number)->is_cyclic()) {
@@ -189,6 +191,15 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
     report.rests_in = orders.cycle;
   }
   publish();
+}
+
+bool Steward::Charge::follows_a_pause(const device::Reading& reading) const {
+  // LateEdges judges the pause before the first, and a failure is a trip.
+  if (report.readings == 0 || report.reading.began == Instant::min()) return false;
+  if (steward.orders_.io->device_of(number)->is_cyclic()) return reading.follows_a_gap;
+  // A device that is always slow is read as often as it can be.
+  const Duration last_exchange = report.read_at - report.reading.began;
+  return steward.now_ - report.read_at > steward.orders_.usual_pause(number) + last_exchange;
 }
 
 void Steward::Charge::on_failure(bool was_connected) {

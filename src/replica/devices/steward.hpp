@@ -53,6 +53,7 @@ class Steward {
     void on_failure(bool was_connected) override;
     void on_state(const std::string& state) override;
     void on_event(const std::string& event) override;
+    [[nodiscard]] bool follows_a_pause(const device::Reading& reading) const;
     void write_nothing(bool sets_up = false) const;
     void publish();
 

@@ -142,3 +142,23 @@ class NoOutputs(Firewall):
             pass_time(time.monotonic() + 1)
         self.wait_until_whole()
         self.assertNotIn("seems to get no outputs", self.last_words(1_000_000))
+
+
+class LateAddresses(Firewall):
+    """At first the hosts' default routes lead to the adapters."""
+
+    def lay_cables(self):
+        super().lay_cables()
+        for machine in self.machines.values():
+            machine.ip("route add default via 198.18.0.100", "address flush dev io")
+
+    def wait_until_whole(self):
+        self.wait_for(lambda: "could not take it over" in self.alarms(), "a test of the paths")
+        for host, machine in self.machines.items():
+            machine.ip(f"address add 198.18.1.{host[-1]}/24 dev io")
+        super().wait_until_whole()
+
+    def test_the_firewall_is_still_tested(self):
+        _, standby = self.hosts_of_copies("line")
+        self.filter(standby, "input", NoInputs.closed)
+        self.wait_for(lambda: "over: UDP port 2222" in self.alarms(), "the alarm")

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 
 from plant_case import VPLC
-from stock_line import StockLine, disorder_in
+from stock_line import Machine, StockLine, disorder_in
 
 PROGRAM = """
 PROGRAM Line
@@ -200,6 +200,32 @@ class OneStation(Stations):
         self.wait_until_whole()
         self.check_with_tshark()
 
+    def test_a_read_of_diagnoses_that_fails_is_repeated(self):
+        def nft(*words):
+            subprocess.run([*self.cabinet.enter, "nft", *words], check=True)
+
+        nft("table ip wall { chain wall { type filter hook input priority 0;",
+            "udp dport 34964 drop; }; }")
+        self.suffer("short")
+        self.wait_for_alarm("that it does not name")
+        nft("delete table ip wall")
+        self.wait_for_alarm("slot 3 channel 0: short circuit")
+
+    def test_a_port_that_has_been_away_passes_frames_again(self):
+        _, standby = self.hosts_of_copies("line")
+        machine = self.machines[standby]
+
+        def is_bound():
+            table = pathlib.Path(f"/proc/{machine.holder.pid}/net/packet").read_text()
+            return re.search(r" 8892 +[1-9]", table)
+
+        self.wait_for(is_bound, "the socket")
+        borrower = Machine(self)
+        machine.ip(f"link set io netns {borrower.holder.pid}")
+        borrower.ip(f"link set io netns {machine.holder.pid}")
+        machine.ip(f"address add 198.18.1.{standby[-1]}/24 dev io", "link set io up")
+        self.wait_for(is_bound, "the socket")
+
     def check_with_tshark(self):
         said = self.dissected()
         for kind in ("Ident Req", "Connect request", "Index:(0x1), 3000 bytes",
@@ -264,6 +290,18 @@ class BlankStation(Stations):
         self.cabinet.ip("address add 198.18.1.60/24 dev io")
         self.wait_for(self.logs["valves"], "outputs")
         self.assertIn("Set Req", self.dissected())
+
+
+class NarrowMask(Stations):
+    """It has its address from another tool, with a netmask that leaves the hosts out."""
+
+    def start_devices(self):
+        super().start_devices()
+        setter = ERASER.replace("bytes(14)", 'bytes.fromhex("0000 c612013c fffffff0 00000000")')
+        subprocess.run([*self.switch.enter, "python3", "-c", setter], check=True, timeout=60)
+
+    def test_it_gets_the_hosts_netmask(self):
+        self.assertIn("198.18.1.60/24", self.run_vplc("discover", "io", "--wait", "1s").stdout)
 
 
 class WrongStations(Stations):

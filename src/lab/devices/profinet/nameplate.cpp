@@ -56,11 +56,14 @@ void append_result(Bytes& blocks, std::uint16_t option, std::uint8_t error) {
 
 }  // namespace
 
+/// It lets a station answer any host of its network, so none needs to set it.
+constexpr std::uint32_t kWideMask = 0xFF00'0000;
+
 Nameplate::Nameplate(const std::string& name, std::uint16_t vendor, std::uint16_t device,
                      std::uint32_t ip)
     : vendor_(vendor),
       device_(device),
-      stored_{{name.begin(), name.end()}, {ip, ip != 0 ? UINT32_MAX : 0, 0}},
+      stored_{{name.begin(), name.end()}, {ip, ip != 0 ? kWideMask : 0, 0}},
       present_(stored_) {}
 
 void Nameplate::answer(const FrameHead& head, ByteView request, bool is_busy, const Plug& plug) {
