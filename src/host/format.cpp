@@ -50,7 +50,8 @@ void move_aside(const plant::Plant& plant, const fs::path& folder,
   const fs::path aside = folder / aside_name;
   std::vector<fs::path> entries(fs::directory_iterator(folder), {});
   // The mark goes last, so that a start which breaks off can be repeated.
-  std::ranges::partition(entries, [&](const fs::path& each) { return each != mark_in(folder); });
+  std::partition(entries.begin(), entries.end(),
+                 [&](const fs::path& each) { return each != mark_in(folder); });
   for (const fs::path& entry : entries) {
     const std::string name = entry.filename();
     std::error_code missing;

@@ -42,9 +42,9 @@ std::string describe_restart(const replica::Request& request) {
 
 std::string describe_doubt(const replica::Request& request) {
   using replica::StopDoubt;
-  const std::string forces = request.lost_forces == 0
-                                 ? ""
-                                 : fmt::format(" Forces that are GONE: {}.", request.lost_forces);
+  std::string forces = request.lost_forces == 0
+                           ? ""
+                           : fmt::format(" Forces that are GONE: {}.", request.lost_forces);
   if (!request.begins_stopped()) return forces;
   return forces +
          fmt::format(
