@@ -108,10 +108,10 @@ void add_program_alarms(const deploy::Installer& installer, client::HostReport& 
       laggards.front().name, and_more(laggards.size()), installer.number()));
 }
 
-client::Reply report_programs(const Backend& backend) {
-  return with_installer(backend, [](const deploy::Installer& installer) {
+client::Reply report_programs(const Backend& backend, bool is_being_prepared) {
+  return with_installer(backend, [&](const deploy::Installer& installer) {
     return client::Reply{.result = client::Result::done,
-                         .values = {deploy::encode(installer.holdings())}};
+                         .values = {deploy::encode(installer.holdings(is_being_prepared))}};
   });
 }
 

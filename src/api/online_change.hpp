@@ -8,7 +8,7 @@
 
 namespace vplc::api {
 
-client::Reply report_programs(const Backend& backend);
+client::Reply report_programs(const Backend& backend, bool is_being_prepared = false);
 /// The one value is empty if the host goes by the description of a revision. A deploy also asks
 /// this to show that it is still at work.
 client::Reply report_description(const Backend& backend, bool may_deploy);

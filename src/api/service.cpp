@@ -413,7 +413,7 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
     if (call.verb != client::Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);
     const client::Reply reply = audit_.record(call, [&] { return prepare(backend_, revision); });
-    return reply.done() ? report_programs(backend_) : reply;
+    return reply.done() ? report_programs(backend_, true) : reply;
   }
   std::unique_lock lock(run_state_locks_[call.subject], std::defer_lock);
   // A stop waits for no other call.

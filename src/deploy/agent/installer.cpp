@@ -1024,13 +1024,14 @@ std::map<std::string, std::vector<std::string>> Installer::unaccepted_losses() c
   return by_name;
 }
 
-std::vector<std::string> Installer::unaccepted_risks(const std::string& controller) const {
+std::vector<std::string> Installer::unaccepted_risks(const std::string& controller,
+                                                     bool is_being_prepared) const {
   const auto running = host_->loaded(plant::controller_id(controller));
   std::unique_lock lock(mutex_);
   if (!running || !targets_.contains(controller)) return {};
   // The deploy has compared these two, and planning that again would slow every change.
   const auto earlier = earlier_targets_.find(controller);
-  if (lacked_consent_in_ != number_ && earlier != earlier_targets_.end() &&
+  if (is_being_prepared && lacked_consent_in_ != number_ && earlier != earlier_targets_.end() &&
       earlier->second.edition == host::edition_of(*running).id) {
     return {};
   }
@@ -1040,7 +1041,7 @@ std::vector<std::string> Installer::unaccepted_risks(const std::string& controll
   return consent.beyond(st::plan_online_change(*running->program, *next.program).risks());
 }
 
-Holdings Installer::holdings() const {
+Holdings Installer::holdings(bool is_being_prepared) const {
   Holdings holdings{.revision = number_, .unaccepted_losses = unaccepted_losses()};
   if (archive_is_behind_) holdings.ahead_with = revision_id();
   Revision own = head();
@@ -1051,7 +1052,7 @@ Holdings Installer::holdings() const {
   holdings.probes = archive_->probes();
   holdings.unseated = host_->unseated();
   for (const Laggard& each : laggards()) {
-    if (auto risks = unaccepted_risks(each.name); !risks.empty()) {
+    if (auto risks = unaccepted_risks(each.name, is_being_prepared); !risks.empty()) {
       holdings.unaccepted_losses[each.name] = std::move(risks);
     }
   }

@@ -92,7 +92,8 @@ class Installer {
   void record(const Submission& submission);
   /// Reaches the revision first. Nothing if it does not have the controller.
   std::optional<Target> target(std::uint64_t number, const std::string& controller);
-  [[nodiscard]] Holdings holdings() const;
+  /// For a deploy that `is_being_prepared`, it does not look for losses which that has looked for.
+  [[nodiscard]] Holdings holdings(bool is_being_prepared) const;
 
   /// Gives the host the seats that the amendments on its noticeboard leave it. It needs no archive,
   /// and gets what it lacks of a program from the controller's other hosts. Throws if it cannot.
@@ -239,7 +240,8 @@ class Installer {
   /// Lets those controllers start whose stored states lose no more than was agreed to.
   void pass_on_consent();
   /// What the change of a running controller may lose, beyond what a revision accepts.
-  [[nodiscard]] std::vector<std::string> unaccepted_risks(const std::string& controller) const;
+  [[nodiscard]] std::vector<std::string> unaccepted_risks(const std::string& controller,
+                                                          bool is_being_prepared) const;
   void let_go_of_older_programs();
   [[nodiscard]] std::set<std::string> code_in_use() const;
   /// Makes a failure the `trouble`.

@@ -208,7 +208,8 @@ class Transaction {
     if (const std::uint64_t newest = archive_.newest(); newest > outcome_.revision)
       throw overtaken_by(newest);
     if (options_.accept_loss) rollout_.announce(outcome_.revision);
-    if (!awaits_only_consent()) throw;
+    // With no changes, no revision follows that could give the consent.
+    if (!changes_ || !awaits_only_consent()) throw;
   }
 
   void prepare_keys() {

@@ -54,8 +54,11 @@ class UpkeepTest(test_lost_lines.VersionCase):
         second = first | {key: edited[key] for key in ("controllers", "texts")}
         second.pop("signature", None)
         self.forget_signatures()
+        log = self.folder / "errors.log"
         (self.folder / "2.json").write_text(json.dumps(second | {"number": 2}))
         (self.folder / "2.json").rename(self.folder / "revisions/2.json")
-        self.assertIn("no deploy with --accept-loss has shown", self.deploy(status=1))
+        # No host has refused the change yet, as after the primary has moved.
+        for host in self.hosts:
+            self.wait_for(lambda: f'host="{host}" event=revision number=2' in log.read_text(), host)
         self.deploy("--accept-loss")
         self.assertEqual(self.read("steady", "Other"), 0)
