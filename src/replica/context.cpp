@@ -199,8 +199,10 @@ void Context::move_seats(const std::vector<SeatPlace>& seats) {
   members.arrange(spec, membership_);
   note_far_posts();
   wanted_standbys_ = std::max<std::size_t>(std::ranges::count_if(seats, &SeatPlace::usual), 2) - 1;
+  in_other_racks_ = 0;
   for (const SeatIndex seat : Bits(laid_out_seats())) {
     seat_channels_[seat] = channel_to(address_of(seat));
+    if (seats[seat].rack != seats[spec.seat].rack) in_other_racks_ |= bit(seat);
   }
 }
 
@@ -217,6 +219,13 @@ void Context::take_membership(const wire::Membership& membership) {
 Outbox::ChannelIndex Context::channel_to(Address lane) {
   return services.outbox.channel(lane, wire::kHostKeyName, services.config.host_key,
                                  services.random);
+}
+
+void Context::note_late_answer(SeatIndex seat, Instant asked, Instant time) {
+  // A lane that has stalled has a backlog, which says nothing about the network.
+  const Instant stall_ended = std::max(services.recovery.last_stall().ended, back_at(seat));
+  if (stall_ended < asked - timing.period * 2)
+    services.crowding.note_late_answer(timing.period, time);
 }
 
 void Context::knock(SeatIndex seat, Instant time) {

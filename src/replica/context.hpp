@@ -35,6 +35,12 @@ class Context {
   [[nodiscard]] Duration lag_within(Duration room) const {
     return std::max(std::min(services.recovery.lag(), room), services.recovery.overload());
   }
+  /// What was `asked` of that seat has had no answer in time.
+  void note_late_answer(SeatIndex seat, Instant asked, Instant time);
+  /// As schedule::Crowding::may_ask.
+  bool may_ask(int questions, Instant time) {
+    return services.crowding.may_ask(questions, timing.period, time);
+  }
   [[nodiscard]] bool recovers(Instant time) const { return services.recovery.is_on(time); }
   [[nodiscard]] Instant after_stall(Instant last_call) const {
     return schedule::after_stall(timing, services.recovery.last_stall(), last_call);
@@ -159,8 +165,13 @@ class Context {
 
   void note_heard(SeatIndex seat, Instant arrived) {
     services.outbox.note_heard(seat_channels_[seat], arrived);
-    services.paths.host_heard = arrived;
+    note_host_heard(seat, arrived);
   }
+  void note_host_heard(SeatIndex seat, Instant arrived) {
+    services.paths.host_heard = arrived;
+    if (has_bit(in_other_racks_, seat)) services.paths.other_rack_heard = arrived;
+  }
+  [[nodiscard]] std::uint64_t in_other_racks() const { return in_other_racks_; }
   [[nodiscard]] Instant heard_from(SeatIndex seat) const {
     return services.outbox.heard_at(seat_channels_[seat]);
   }
@@ -257,6 +268,7 @@ class Context {
   std::uint32_t former_period_us_ = 0;
   double wanted_lead_ = spec.lead;
   std::size_t wanted_standbys_ = 0;
+  std::uint64_t in_other_racks_ = 0;
   std::array<Outbox::ChannelIndex, kMaxSeats> seat_channels_{};
   std::vector<Outbox::ChannelIndex> segment_channels_;
   /// The segments whose names have no address.

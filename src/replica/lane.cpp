@@ -34,6 +34,7 @@ void Lane::add(Spec spec, const OnDisk& on_disk) {
   habits_.emplace_back();
   stirred_.emplace_back();
   due_.reserve(seats_.size());
+  services_->crowding.set_seats(seats_.size());
   note_turn(entry.index);
 }
 
@@ -73,6 +74,7 @@ bool Lane::with_seat(std::uint32_t controller, auto&& action) {
 void Lane::remove(std::uint32_t controller) {
   const std::uint32_t index = find(controller)->index;
   seats_.erase(seats_.begin() + index);
+  services_->crowding.set_seats(seats_.size());
   deadlines_.erase(deadlines_.begin() + index);
   habits_.erase(habits_.begin() + index);
   stirred_.erase(stirred_.begin() + index);
@@ -209,12 +211,17 @@ void Lane::tell_of_stall(Instant now) {
 }
 
 Instant Lane::poll(Instant drained) {
-  services_->outbox.flush();
+  Outbox& outbox = services_->outbox;
+  const schedule::Crowding& crowding = services_->crowding;
+  outbox.set_pace(crowding.applies() ? schedule::ErrandBudget::gap(shortest_period_) : Duration(),
+                  crowding.is_on(drained));
+  outbox.flush();
   if (!seats_.empty()) note_lateness(drained);
   busy_until_ = drained;
   longest_scan_ = {};
   if (earliest() <= drained) run_due(drained);
-  return wanted_at_ = std::max(earliest(), drained);
+  if (outbox.errands_due() <= drained) outbox.send_errands(drained);
+  return wanted_at_ = std::max(std::min(earliest(), outbox.errands_due()), drained);
 }
 
 void Lane::note_lateness(Instant now) {

@@ -446,7 +446,7 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   }
   const bool is_kin = storage_.is_kin(report.disk);
   if (is_kin) hear_of(std::max(report.started, report.stored.epoch), report.disk.pedigree);
-  if (is_other_seat(report.seat)) context_.services.paths.host_heard = arrived;
+  if (is_other_seat(report.seat)) context_.note_host_heard(report.seat, arrived);
   built_otherwise_ &= ~bit(report.seat);
   if (report.live && report.program != context_.fingerprint) {
     built_otherwise_ |= bit(report.seat);

@@ -2,6 +2,7 @@
 
 #include "replica/io/outbox.hpp"
 #include "replica/lane.hpp"
+#include "schedule/crowding.hpp"
 #include "schedule/detector.hpp"
 #include "schedule/pacer.hpp"
 #include "schedule/recovery.hpp"
@@ -69,6 +70,7 @@ struct Services {
   Instant taking_over_until = Instant::min();
   schedule::Paths paths;
   schedule::Recovery recovery;
+  schedule::Crowding crowding;
 };
 
 }  // namespace vplc::replica

@@ -50,11 +50,13 @@ Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths
   const Instant blind_until = terms_.late_at + timing.blind;
   Instant claim_at = blamed_at(timing, sight);
   const bool has_echo = paths.echo_sent >= evidence_from_;
-  const bool cut_off = sight.has_neighbours && hears_no_host(paths);
+  const bool is_alone = sight.has_neighbours && hears_no_host(paths);
+  const bool cut_off =
+      is_alone || (sight.has_other_racks && paths.other_rack_heard < evidence_from_);
   const Instant echo_allows = paths.echo_sent + paths.echo_took * kEchoesPerWait;
   claim_at = std::max(claim_at, has_echo ? std::min(echo_allows, blind_until) : blind_until);
   if (cut_off) claim_at = std::max(claim_at, terms_.utmost);
-  if (cut_off && sight.can_leave_it) claim_at += timing.blind;
+  if (is_alone && sight.can_leave_it) claim_at += timing.blind;
   if (now >= claim_at) {
     if (sight.unread_for > timing.knock_retry / 2 && !std::exchange(reread_, true)) return {};
     rest();

@@ -9,9 +9,11 @@
 //  3. This lane has had an echo from the field, and twice that round trip has passed again. If its
 //     own link or the whole network is slow, the partner is not to blame, and a claim
 //     would fence outputs that are on their way. With no echo it waits for `Timing::blind`.
-//  4. This lane has heard some other host, or the outputs can wait no longer. So a host that is cut
-//     from the others loses to its partners, which can find new standbys. A primary that is sure
-//     of the cut leaves them `Timing::blind` more, in case they are slow.
+//  4. This lane has heard some other host, in another rack if it has seats there, or the outputs
+//  can
+//     wait no longer. So a host or a rack that is cut from the others loses to its partners, which
+//     can find new standbys. A primary that is sure of the cut leaves them `Timing::blind` more, in
+//     case they are slow.
 //  5. If this lane has stalled, `after_stall`. Hosts that stall together then find each other
 //     again. If the partner's has too, and says that it is back, `Timing::backlog`.
 //  6. The lane's lag has passed, if that is more than the suspicion. Callers put it in their terms.
@@ -26,8 +28,9 @@ namespace vplc::schedule {
 
 /// What a lane knows of its own paths. All its controllers share it, so one test serves them all.
 struct Paths {
-  /// When it last heard any other host.
+  /// When it last heard any other host, and any in another rack.
   Instant host_heard = Instant::min();
+  Instant other_rack_heard = Instant::min();
   /// When the newest answered test of the field was sent, and how long its answer took to arrive.
   Instant echo_sent = Instant::min();
   Duration echo_took{};
@@ -60,6 +63,8 @@ class Detector {
     Instant after_stall = Instant::min();
     /// How long ago `now` was. The word that it waits for may have come since.
     Duration unread_for{};
+    /// Some of its neighbours are in another rack.
+    bool has_other_racks = false;
   };
   struct Orders {
     bool test_field = false;

@@ -11,6 +11,8 @@ constexpr int kSteps = 3;
 constexpr int kScansThatShowALateField = 3;
 /// A lane that is half busy works off a stall in as long again.
 constexpr int kPeriodsToRecover = 2;
+/// Losses that are further apart are too few to be taken for a late field.
+constexpr int kPeriodsOfLoss = 10;
 
 }  // namespace
 
@@ -19,7 +21,12 @@ void Recovery::note_late_answers(Duration period, Instant now) {
     counted_until_ = now + period / 2;
     late_scans_ = 0;
   }
-  if (++late_scans_ >= kScansThatShowALateField) until_ = now + period * kPeriodsToRecover;
+  if (++late_scans_ >= kScansThatShowALateField)
+    until_ = field_late_until_ = now + period * kPeriodsToRecover;
+}
+
+void Recovery::note_lost_answer(Duration period, Instant now) {
+  lossy_until_ = now + period * kPeriodsOfLoss;
 }
 
 bool Recovery::may_repeat_again(const Timing& timing, Instant now) {

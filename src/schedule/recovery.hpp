@@ -19,6 +19,9 @@ class Recovery {
   void note_answer(Instant arrived) { field_heard_ = arrived; }
   /// A scan's frames had arrived, but their answers were late. Call once for a scan.
   void note_late_answers(Duration period, Instant now);
+  /// What had seemed a late answer was a lost one.
+  void note_lost_answer(Duration period, Instant now);
+  [[nodiscard]] bool loses_answers(Instant now) const { return now < lossy_until_; }
   /// Call in each pass that has work to do.
   void advance(Duration period, Instant now);
   /// Call in every pass. The lane should have got to it by `expected`.
@@ -28,6 +31,10 @@ class Recovery {
   /// one controller at a time finds out for all when they do again.
   bool may_repeat_again(const Timing& timing, Instant now);
 
+  /// Other segments answer in time, so one that does not has more likely lost its frames.
+  [[nodiscard]] bool field_is_prompt(const Timing& timing, Instant now) const {
+    return hears_field(timing, now) && now >= field_late_until_;
+  }
   [[nodiscard]] bool hears_field(const Timing& timing, Instant now) const {
     return field_heard_ > now - timing.frame_retry * 2 - lag_;
   }
@@ -47,6 +54,8 @@ class Recovery {
   Duration overload_{};
   Instant next_at_ = Instant::min();
   Instant until_ = Instant::min();
+  Instant field_late_until_ = Instant::min();
+  Instant lossy_until_ = Instant::min();
   Stall stall_;
   Instant counted_until_ = Instant::min();
   Instant field_heard_ = Instant::min();

@@ -58,6 +58,21 @@ void Network::watch(std::function<void(const Packet&)> look, Duration until) {
   impairments_.insert(impairments_.begin(), {.affects = harms, .until = until});
 }
 
+void Network::limit_packets(const Node& node, std::uint64_t per_second, Duration longest_wait) {
+  ways_out_[&node] = ways_in_[&node] = {Duration(1'000'000'000 / per_second), longest_wait};
+}
+
+std::optional<Duration> Network::wait_at(std::map<const Node*, Gate>& gates, const Node* node,
+                                         Duration now) {
+  const auto found = gates.find(node);
+  if (found == gates.end()) return Duration();
+  Gate& gate = found->second;
+  const Duration wait = std::max(gate.busy_until - gate.gap * kBurstPackets - now, Duration());
+  if (wait > gate.longest_wait) return std::nullopt;
+  gate.busy_until = std::max(gate.busy_until, now) + gate.gap;
+  return wait;
+}
+
 bool Network::enqueue(Node& node, Duration& busy_until, const Packet& packet) const {
   if (busy_until - timeline_.now() > time_to_send(node, kQueueBytes)) {
     ++node.traffic.overflowed;
@@ -79,7 +94,9 @@ void Network::depart(Packet* packet) {
     from.traffic.bytes_sent += packet->datagram.size + kFramingBytes;
   }
 
-  Duration delay = from.sending_until[packet->network] - timeline_.now() + latency_;
+  const std::optional<Duration> wait = wait_at(ways_out_, &from, timeline_.now());
+  if (!wait) return finish(packet, "OVERFLOWED");
+  Duration delay = from.sending_until[packet->network] - timeline_.now() + latency_ + *wait;
   for (const Impairment& rule : impairments_) {
     if (timeline_.now() >= rule.until || !rule.affects(*packet)) continue;
     if (random_.chance(rule.loss)) return finish(packet, "LOST");
@@ -94,7 +111,12 @@ void Network::depart(Packet* packet) {
 }
 
 void Network::travel(Packet* packet, Duration delay) {
-  timeline_.after(delay, [this, packet] { arrive(packet); });
+  timeline_.after(delay, [this, packet] {
+    const std::optional<Duration> wait = wait_at(ways_in_, packet->to, timeline_.now());
+    if (!wait) return finish(packet, "OVERFLOWED");
+    if (*wait == Duration()) return arrive(packet);
+    timeline_.after(*wait, [this, packet] { arrive(packet); });
+  });
 }
 
 void Network::arrive(Packet* packet) {

@@ -72,6 +72,7 @@ class Network {
  public:
   /// What a port of a small switch can hold.
   static constexpr std::uint64_t kQueueBytes = 256 << 10;
+  static constexpr int kBurstPackets = 30;
 
   Network(Timeline& timeline, std::uint64_t seed, Duration latency)
       : timeline_(timeline), random_(seed), latency_(latency) {}
@@ -89,9 +90,22 @@ class Network {
   void impair(Impairment impairment) { impairments_.push_back(std::move(impairment)); }
   /// `look` sees each datagram that leaves before then, whatever becomes of it.
   void watch(std::function<void(const Packet&)> look, Duration until);
+  /// From now on that machine's cable passes so many packets a second each way, after a burst of
+  /// kBurstPackets. Those that would wait longer than `longest_wait` are dropped.
+  void limit_packets(const Node& node, std::uint64_t per_second, Duration longest_wait);
   void mend() { impairments_.clear(); }
 
  private:
+  /// One direction of a cable with a limit of packets.
+  struct Gate {
+    Duration gap{};
+    Duration longest_wait{};
+    Duration busy_until{};
+  };
+
+  /// How long the next packet waits there, or nothing if it is dropped.
+  static std::optional<Duration> wait_at(std::map<const Node*, Gate>& gates, const Node* node,
+                                         Duration now);
   Packet* allocate();
   void depart(Packet* packet);
   void travel(Packet* packet, Duration delay);
@@ -107,6 +121,8 @@ class Network {
   std::span<const NamedAddress> one_port_;
   std::multimap<Address, std::pair<Node*, Socket*>> ports_;
   std::vector<Impairment> impairments_;
+  std::map<const Node*, Gate> ways_out_;
+  std::map<const Node*, Gate> ways_in_;
   std::deque<Packet> packets_;
   std::vector<Packet*> free_packets_;
 };

@@ -25,6 +25,7 @@ Outbox::ChannelIndex Outbox::channel(Address destination, std::uint32_t key_name
     return found - channels_.begin();
   }
   channels_.push_back({{key_name, destination, static_cast<std::uint32_t>(random.next())}, key});
+  if (key_name == wire::kHostKeyName) channels_.back().waiting.reserve(wire::kMaxPayloadBytes);
   return channels_.size() - 1;
 }
 
@@ -48,9 +49,58 @@ std::size_t Outbox::start_datagram(ChannelIndex channel) {
   const bool to_host = channels_[channel].envelope.key_name == wire::kHostKeyName;
   if (share_datagrams_ && to_host) channels_[channel].open_datagram = count_;
   channel_of_[count_] = channel;
+  only_errands_ |= bit(count_);
+  may_wait_ |= bit(count_);
   datagrams_[count_].size = 0;
   if (count_ + 1 < kBatch) prefetch(&datagrams_[count_ + 1], kUsualDatagramBytes);
   return count_++;
+}
+
+void Outbox::take_waiting(ChannelIndex channel) {
+  wire::Datagram& datagram = datagrams_[start_datagram(channel)];
+  Bytes& waiting = channels_[channel].waiting;
+  std::ranges::copy(waiting, datagram.payload_room().begin());
+  datagram.size = waiting.size();
+  waiting.clear();
+}
+
+void Outbox::hold_errands_back() {
+  const Instant now = platform_.now();
+  std::size_t kept = 0;
+  for (std::size_t index = 0; index < count_; ++index) {
+    Channel& channel = channels_[channel_of_[index]];
+    // One that is full has nothing to gain by waiting.
+    if (has_bit(is_crowded_ ? may_wait_ : only_errands_, index) && channel.open_datagram == index) {
+      if (!errand_budget_.spend(errand_gap_, now) && now < channel.errands_at) {
+        const ByteSpan payload = datagrams_[index].payload_room().first(datagrams_[index].size);
+        channel.waiting.assign(payload.begin(), payload.end());
+        channel.open_datagram = kNone;
+        errands_due_ = std::min(errands_due_, channel.errands_at);
+        continue;
+      }
+      channel.errands_at = now + errand_gap_;
+    }
+    if (kept != index) {
+      channel_of_[kept] = channel_of_[index];
+      datagrams_[kept] = datagrams_[index];
+    }
+    ++kept;
+  }
+  count_ = kept;
+}
+
+void Outbox::send_errands(Instant now) {
+  errands_due_ = kNever;
+  for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+    const Channel& channel = channels_[index];
+    if (channel.waiting.empty()) continue;
+    if (now >= channel.errands_at) {
+      take_waiting(index);
+    } else {
+      errands_due_ = std::min(errands_due_, channel.errands_at);
+    }
+  }
+  flush();
 }
 
 void Outbox::gather_runs() {
@@ -93,6 +143,9 @@ void Outbox::send_word_of_stall(Address self, Instant since) {
 }
 
 void Outbox::flush() {
+  if (count_ == 0) return;
+  if (errand_gap_ != Duration() && (only_errands_ != 0 || is_crowded_)) hold_errands_back();
+  only_errands_ = 0;
   if (count_ == 0) return;
   gather_runs();
   for (std::size_t i = 0; i < count_; ++i) {

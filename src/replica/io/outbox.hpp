@@ -1,15 +1,19 @@
 #pragma once
 
+#include "base/bits.hpp"
 #include "base/error.hpp"
 #include "base/footprint.hpp"
 #include "base/random.hpp"
+#include "replica/io/errand.hpp"
 #include "replica/platform.hpp"
 #include "replica/status.hpp"
+#include "schedule/errands.hpp"
 #include "wire/message.hpp"
 
 namespace vplc::replica {
 
-/// Gathers a lane's messages into datagrams, and sends them in batches.
+/// Gathers a lane's messages into datagrams, and sends them in batches. Errands beyond the lane's
+/// budget wait for the next datagram to their peer. Messages to one peer keep their order.
 class Outbox {
  public:
   using ChannelIndex = std::uint32_t;
@@ -23,9 +27,15 @@ class Outbox {
 
   template <typename Message>
   void post(ChannelIndex channel, std::uint32_t controller, const Message& message) {
-    const std::size_t open = channels_[channel].open_datagram;
-    if (open != kNone && append(open, controller, message)) return;
-    VPLC_INVARIANT(append(start_datagram(channel), controller, message));
+    if (!channels_[channel].waiting.empty()) [[unlikely]]
+      take_waiting(channel);
+    std::size_t index = channels_[channel].open_datagram;
+    if (index == kNone || !append(index, controller, message)) {
+      index = start_datagram(channel);
+      VPLC_INVARIANT(append(index, controller, message));
+    }
+    if (!is_errand(message)) only_errands_ &= ~bit(index);
+    if constexpr (kIsOfClaim<Message>) may_wait_ &= ~bit(index);
   }
 
   /// Sends an empty datagram in a later protocol, which every release answers with an alarm.
@@ -35,6 +45,15 @@ class Outbox {
   void send_word_of_stall(Address self, Instant since);
 
   void flush();
+  /// `gap` is as schedule::ErrandBudget has it, or 0 if nothing is to be held. In a crowded
+  /// network, records and acknowledgements are charged and held as errands are.
+  void set_pace(Duration gap, bool is_crowded) {
+    errand_gap_ = gap;
+    is_crowded_ = is_crowded;
+  }
+  /// When some errands will have waited long enough, and `send_errands` is to be called.
+  [[nodiscard]] Instant errands_due() const { return errands_due_; }
+  void send_errands(Instant now);
   void outline(Footprint& lines, ChannelIndex channel) const;
 
   [[nodiscard]] std::size_t channels() const { return channels_.size(); }
@@ -55,6 +74,9 @@ class Outbox {
     std::size_t open_datagram = kNone;
     Instant heard_at = Instant::min();
     Instant back_at = Instant::min();
+    /// The payload of errands that were held back, and when errands may next go by themselves.
+    Bytes waiting;
+    Instant errands_at = Instant::min();
   };
 
   /// Until it is sealed, a datagram's size is that of its payload.
@@ -67,6 +89,10 @@ class Outbox {
     return writer.ok();
   }
   std::size_t start_datagram(ChannelIndex channel);
+  /// Starts a datagram with the errands that wait for that channel.
+  void take_waiting(ChannelIndex channel);
+  /// Takes out of the batch each datagram of errands that the budget does not cover.
+  void hold_errands_back();
   /// Puts the datagrams for each host side by side, so that a transport can send them as one run.
   void gather_runs();
 
@@ -75,6 +101,14 @@ class Outbox {
   bool share_datagrams_;
   std::vector<Channel> channels_;
   std::size_t count_ = 0;
+  /// The datagrams of the batch that hold only errands.
+  std::uint64_t only_errands_ = 0;
+  /// Those that hold no step of a claim.
+  std::uint64_t may_wait_ = 0;
+  bool is_crowded_ = false;
+  schedule::ErrandBudget errand_budget_;
+  Duration errand_gap_{};
+  Instant errands_due_ = kNever;
   std::array<ChannelIndex, kBatch> channel_of_{};
   std::array<wire::TagJob, kBatch> tags_;
   std::array<wire::Datagram, kBatch> datagrams_;

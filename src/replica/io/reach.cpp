@@ -33,6 +33,10 @@ void Reach::judge(const Context& context, const Roster& roster) {
 
 void Reach::poll(Context& context, const Roster& roster, SeatIndex primary, Instant now) {
   if (now < ask_at_) return;
+  if (!context.may_ask(1, now)) {
+    ask_at_ = now + context.services.about(kInterval);
+    return;
+  }
   asked_at_ = now;
   const std::uint64_t segments = context.posts_of(roster.members() & kCouplerVoters);
   const std::uint64_t witnesses =

@@ -9,6 +9,11 @@ constexpr std::uint32_t kMostRetries = 3;
 
 void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
+  if (doubt_ && scan.cycle != doubt_->cycle + 1) [[unlikely]] {
+    if (next_in_turn)
+      context_.services.recovery.note_lost_answer(context_.timing.period, context_.now());
+    doubt_.reset();
+  }
   heard_earlier_ = heard_last_;
   // A copy that was not listening must not take every segment for dead, nor one that it has not
   // asked.
@@ -86,7 +91,22 @@ void Releaser::halt_removed() {
   }
 }
 
+/// A field that falls behind must be noticed at once, so only a lane that loses answers awaits
+/// proof.
+void Releaser::note_needless_repeat(wire::PostIndex post) {
+  schedule::Recovery& recovery = context_.services.recovery;
+  const Instant now = context_.now();
+  const bool is_late = !recovery.loses_answers(now);
+  if (is_late) recovery.note_late_answers(context_.timing.period, now);
+  doubt_ = {scan_.cycle, post, is_late};
+}
+
 void Releaser::on_answer(const wire::Answer& answer) {
+  if (doubt_ && answer.asked == doubt_->cycle && answer.post == doubt_->post) {
+    if (!doubt_->is_noted)
+      context_.services.recovery.note_late_answers(context_.timing.period, context_.now());
+    doubt_.reset();
+  }
   if (answer.asked != scan_.cycle) return;
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
     // A removed coupler that is still on must not hide the silence of the others.
@@ -95,9 +115,8 @@ void Releaser::on_answer(const wire::Answer& answer) {
     if (retries_ == kMostRetries && couplers_heard_ == 0) {
       retry_at_ = context_.now() + context_.timing.frame_retry / 2 + context_.lag();
     }
-    if (retries_ > 0 && couplers_heard_ == 0 && !answer.needed_repeat) {
-      context_.services.recovery.note_late_answers(context_.timing.period, context_.now());
-    }
+    if (retries_ > 0 && couplers_heard_ == 0 && !answer.needed_repeat)
+      note_needless_repeat(answer.post);
     // The copies compare their counts, and only the primary asks segments that are not driven.
     if (has_bit(segments_, answer.post)) couplers_heard_ += std::popcount(answer.present);
   }
@@ -127,8 +146,10 @@ void Releaser::poll(Instant now) {
     retry_at_ = std::max(retry_at_, excused_until);
     return;
   }
-  const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 ||
-                          context_.services.recovery.may_repeat_again(timing, now);
+  schedule::Recovery& recovery = context_.services.recovery;
+  const bool is_last_chance = retries_ + 1 == kMostRetries && recovery.field_is_prompt(timing, now);
+  const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 || is_last_chance ||
+                          recovery.may_repeat_again(timing, now);
   const std::uint64_t posts = may_repeat ? hold_back(pending()) : 0;
   // Frames that have never left are no repeat, and must not wait for the lane to afford one.
   const bool is_first = retries_ == 0 && sender_is_silent();

@@ -61,6 +61,7 @@ class Releaser {
 
  private:
   void follow_edition();
+  void note_needless_repeat(wire::PostIndex post);
   [[nodiscard]] bool has_voter(const wire::Answer& answer) const;
   [[nodiscard]] std::uint64_t posts() const;
   [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
@@ -105,6 +106,14 @@ class Releaser {
   std::uint64_t heard_last_ = 0;
   std::uint64_t heard_earlier_ = 0;
   std::uint64_t held_back_ = 0;
+  /// A post has answered this cycle only after a repeat that it did not need. If it is late, a
+  /// second answer follows. If its first answer was lost, none does.
+  struct Doubt {
+    Cycle cycle = 0;
+    wire::PostIndex post = 0;
+    bool is_noted = false;
+  };
+  std::optional<Doubt> doubt_;
   /// Posts that got this scan, and the one before, only by a repeat.
   std::uint64_t needy_ = 0;
   std::uint64_t needy_last_ = 0;

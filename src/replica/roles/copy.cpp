@@ -164,10 +164,11 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
     const Instant limit = back < last_call ? last_call : kNever;
     excused = std::max(excused, std::min(back + context.timing.backlog, limit));
   }
-  const auto orders = detector.look(context.timing,
-                                    {drained, heard, neighbours != 0 || ranks_second, can_leave_it,
-                                     excused, context.now() - drained},
-                                    context.services.paths);
+  const auto orders =
+      detector.look(context.timing,
+                    {drained, heard, neighbours != 0 || ranks_second, can_leave_it, excused,
+                     context.now() - drained, (neighbours & context.in_other_racks()) != 0},
+                    context.services.paths);
   if (orders.knock && !is_primary) {
     context.knock(partner, drained);
     detector.await_answer(context.timing, context.now());

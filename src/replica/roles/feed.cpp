@@ -162,6 +162,7 @@ bool Feed::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
   heard_since_judged_ = true;
   if (arrived - prompt_time() >= silent_since_) {
     tardy_ = true;
+    copy_->context.note_late_answer(peer_.seat, silent_since_, arrived);
     fail_trial();
   }
   leaving_ = ack.leaving;
@@ -226,7 +227,8 @@ void Feed::poll(Instant drained, bool awaited) {
   fail_trial();
   // The last fragment draws an Ack that says what else is missing.
   const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
-  if (!is_record || copy_->context.services.spare_effort.spend(1)) {
+  if (is_record ? copy_->context.services.spare_effort.spend(1)
+                : paired() || copy_->context.may_ask(1, now)) {
     send_fragment(std::max<int>(transfer_.fragments, 1) - 1, now);
     copy_->note(Milestone::resent);
   }

@@ -128,7 +128,11 @@ void Recruiter::reconsider(Instant now) {
 }
 
 void Recruiter::drop_unfit_learners(Instant now) {
-  const Instant long_ago = now - copy_.context.timing.patience * kLearnerPatiences;
+  const Timing& timing = copy_.context.timing;
+  // In a crowd its answer is most likely in a queue, and another copy would need a new fill.
+  const Instant long_ago =
+      now - timing.patience * kLearnerPatiences -
+      (copy_.context.services.crowding.is_on(now) ? timing.period * 2 : Duration());
   std::uint64_t unfit = 0;
   for (const Feed& feed : group_.feeds()) {
     if (feed.standing() != Standing::learner) continue;
@@ -136,7 +140,10 @@ void Recruiter::drop_unfit_learners(Instant now) {
     const bool is_needed = group_.size() == 0 && is_last_resort(copy_.context, feed.peer().seat);
     const bool leaving =
         (is_closed(feed.peer().seat) && !is_needed) || (feed.leaving() && group_.size() > 0);
-    if (leaving || feed.silent_since() <= long_ago) unfit |= bit(feed.peer().seat);
+    const bool is_silent = feed.silent_since() <= long_ago;
+    if (is_silent && feed.peer().life != 0)
+      copy_.context.note_late_answer(feed.peer().seat, feed.silent_since(), now);
+    if (leaving || is_silent) unfit |= bit(feed.peer().seat);
   }
   for (const SeatIndex seat : Bits(unfit)) {
     copy_.planner.forget(seat);
@@ -145,8 +152,21 @@ void Recruiter::drop_unfit_learners(Instant now) {
   }
 }
 
+bool Recruiter::may_move(Instant now) {
+  schedule::Crowding& crowding = copy_.context.services.crowding;
+  const Duration period = copy_.context.timing.period;
+  const bool is_needed = group_.size() < wanted() || copy_.planner.is_urgent(others());
+  return is_needed ? crowding.may_recruit(period, now) : crowding.may_improve(period, now);
+}
+
 void Recruiter::recruit(SeatIndex seat, Instant now) {
   if (group_.find(seat) != nullptr) return;
+  Context& context = copy_.context;
+  if (!may_move(now)) {
+    reconsider_at_ =
+        std::min(reconsider_at_, now + context.services.about(context.timing.slow_retry));
+    return;
+  }
   if (group_.has_room_to_recruit()) return group_.recruit(seat, now);
   for (const Feed& feed : group_.feeds()) {
     if (feed.standing() != Standing::learner || feed.peer().life != 0) continue;
@@ -275,7 +295,9 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
     if (learner->failed_trials() >= kMostFailedTrials) copy_.planner.shun(seat);
     // Slow scans would keep the place vacant for seconds.
     const Instant again_at = learner->spoke_at() + copy_.context.timing.trial_interval;
-    if (learner->silent_since() == kNever && has_come(again_at, now)) learner->greet(now);
+    if (learner->silent_since() == kNever && has_come(again_at, now) &&
+        copy_.context.may_ask(1, now))
+      learner->greet(now);
     return;
   }
   if (group_.size() == Group::kMostStandbys) {
@@ -296,6 +318,7 @@ void Recruiter::ask_seats(const Planner::Others& known, Duration interval, Insta
   const std::uint64_t seats = copy_.planner.prospects(known);
   // Where there is nobody else to ask, the time that passes ends a stopping host's search.
   if (seats == 0 && context.other_seats() != 0) return;
+  if (!context.may_ask(std::popcount(seats), now)) return;
   copy_.planner.survey(seats, copy_.ledger().edition, interval);
   const Duration rest = std::min(context.timing.period * kScansPerSurvey, kLongestSurveyInterval);
   if (rest > kSurveyInterval) ask_at_ = now + context.services.about(rest);

@@ -26,6 +26,9 @@ class Recruiter {
   /// For a short while, keeps only this member. A swap of roles needs that, and the end of a run.
   void narrow_to(SeatIndex seat, Instant now);
 
+  /// Whether the lane's ration allows one more move of a copy or a role, which is then charged.
+  bool may_move(Instant now);
+
   [[nodiscard]] Instant deadline() const { return std::min(survey_at_, reconsider_at_); }
   /// The standby that should be the primary, or kNoSeat.
   [[nodiscard]] SeatIndex successor() const;

@@ -24,6 +24,8 @@ bool Succession::review(Instant now, bool urgent) {
   const bool due_to_move = successor != nullptr && successor->vouches() &&
                            now - timing.probation >= successor->paired_since();
   if (hears_all && !due_to_move) return false;
+  // A move ends with a recruit, and all controllers of a host fall due for it together.
+  if (hears_all && !recruiter_.may_move(now)) return false;
   schedule::SpareEffort& effort = copy_.context.services.spare_effort;
   // A review that comes round again and again must leave the repeats their share.
   const int cost = std::popcount(segments);

@@ -1,0 +1,55 @@
+// Lost packets and uneven cuts stop no line that can go on.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+TEST(BadNetwork, LostFramesTripNothingWhileOtherLinesLoseAnswers) {
+  for (const int lost : {2, 3}) {
+    SCOPED_TRACE(lost);
+    const Shape shape{
+        .controllers = 60, .standbys = 2, .couplers = 1, .period = 100ms, .clients = 0};
+    Scenario plant(shape);
+    plant.world.excuse_deadlines();
+    const auto is_of_first = [](const Packet& packet) {
+      return parcels_of(packet.datagram).front().controller == 1;
+    };
+    const auto is_others_answer = [&](const Packet& packet) {
+      return carrying(wire::Kind::answer)(packet) && !is_of_first(packet);
+    };
+    int frames = 0;
+    const auto is_lost_frame = [&](const Packet& packet) {
+      const auto frame = message_in<wire::Frame>(parcels_of(packet.datagram).front());
+      return frame && frame->epoch != wire::Epoch::none && is_of_first(packet) &&
+             frames++ % 20 < lost;
+    };
+    plant.world.network().impair({.affects = is_others_answer, .loss = 0.2});
+    plant.run_periods(10);
+    plant.world.network().impair({.affects = is_lost_frame, .loss = 1});
+    plant.world.run_for(20s);
+    plant.world.network().mend();
+    EXPECT_GT(frames, 200);
+    EXPECT_EQ(plant.machine().trips(), 0U);
+  }
+}
+
+// Hosts 1 and 4 share a rack. The copies are on hosts 0, 1 and 2.
+TEST(BadNetwork, AStandbyInARackThatIsBeingCutOffLeavesTheLineToTheOthers) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant({.hosts = 5, .standbys = 2, .period = 100ms, .clients = 0}, seed);
+    World& world = plant.world;
+    for (const std::uint32_t inside : {1, 4}) {
+      for (const std::uint32_t outside : {0, 2, 3})
+        world.cut(world.between_hosts(inside, outside), 10s);
+    }
+    plant.run_periods(0.25 * static_cast<double>(seed));
+    world.cut(world.around(bit(1) | bit(4)), 5s);
+    world.run_for(4s);
+    EXPECT_EQ(world.primary(0), 0U);
+    EXPECT_EQ(plant.machine().trips(), 0U);
+  }
+}
+
+}  // namespace
+}  // namespace vplc::sim

@@ -1,0 +1,144 @@
+// Each host's cable passes three times the packets that the calm plant needs. Every fault must end
+// in calm all the same.
+#include <gtest/gtest-spi.h>
+
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+constexpr std::uint64_t kSeeds = 2;
+constexpr std::uint64_t kTimesCalm = 3;
+constexpr Duration kQueue = 30ms;
+constexpr Duration kTimeToCalm = 5s;
+
+class Narrow : public Scenario {
+ public:
+  Narrow(std::uint32_t hosts, std::uint64_t seed)
+      : Scenario(shape_with(hosts), in_rounds(small_plant(shape_with(hosts), seed))) {
+    world.run_for(3s);
+    calm = packets_in_a_second();
+    for (std::uint32_t i = 0; i < hosts; ++i)
+      world.network().limit_packets(host(i).node(), calm * kTimesCalm, kQueue);
+    world.run_for(1s);
+    EXPECT_EQ(trips(), 0U);
+    world.excuse_deadlines();
+  }
+
+  /// The mean of what the hosts offer.
+  std::uint64_t packets_in_a_second() {
+    const std::uint64_t before = packets();
+    world.run_for(1s);
+    return (packets() - before) / shape.hosts;
+  }
+
+  std::uint64_t trips() {
+    std::uint64_t sum = 0;
+    for (std::uint32_t i = 0; i < shape.controllers; ++i) sum += world.machine(i).trips();
+    return sum;
+  }
+
+  void expect_calm_soon() {
+    world.run_for(kTimeToCalm);
+    const std::uint64_t before = trips();
+    world.run_for(10s);
+    EXPECT_EQ(trips(), before);
+    EXPECT_TRUE(world.all_complete());
+    EXPECT_LT(packets_in_a_second(), calm * 2);
+  }
+
+  std::uint64_t calm = 0;
+
+ private:
+  static Shape shape_with(std::uint32_t hosts) {
+    return {.hosts = hosts,
+            .controllers = 10 * hosts,
+            .standbys = 2,
+            .couplers = 1,
+            .period = 100ms,
+            .latency = 100us,
+            .clients = 0};
+  }
+
+  /// As the placement has it, each host runs its scans in one round.
+  static Setup in_rounds(Setup setup) {
+    for (plant::Controller& controller : setup.plant.controllers)
+      controller.phase = controller.period * controller.seats[0] / setup.plant.hosts.size();
+    return setup;
+  }
+
+  std::uint64_t packets() {
+    std::uint64_t sum = 0;
+    for (std::uint32_t i = 0; i < shape.hosts; ++i) sum += host(i).node().traffic.sent;
+    return sum;
+  }
+};
+
+void for_each_plant(const std::function<void(Narrow&)>& test) {
+  for (const std::uint32_t hosts : {3, 6}) {
+    for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+      SCOPED_TRACE(testing::Message() << hosts << " hosts, seed " << seed);
+      Narrow plant(hosts, seed);
+      test(plant);
+    }
+  }
+}
+
+TEST(NarrowNetwork, AnOutageEndsInCalm) {
+  for_each_plant([](Narrow& plant) {
+    plant.world.cut([](const Packet&) { return true; }, 2s);
+    plant.world.run_for(2s);
+    plant.expect_calm_soon();
+  });
+}
+
+TEST(NarrowNetwork, ADeathAndTheHostsReturnEndInCalm) {
+  for_each_plant([](Narrow& plant) {
+    plant.host(0).crash();
+    plant.expect_calm_soon();
+    plant.host(0).start();
+    plant.expect_calm_soon();
+  });
+}
+
+// full-network-keeps-a-large-plant-down.md
+TEST(KnownBugNarrowNetwork, ADeathTripsNothing) {
+  std::uint64_t trips = 0;
+  for_each_plant([&](Narrow& plant) {
+    plant.host(0).crash();
+    plant.world.run_for(3s);
+    trips += plant.trips();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trips, 0U), "trips");
+}
+
+TEST(NarrowNetwork, ACutOfOneHostEndsInCalm) {
+  for_each_plant([](Narrow& plant) {
+    plant.world.cut(plant.world.around(bit(0)), 2s);
+    plant.world.run_for(2s);
+    plant.expect_calm_soon();
+  });
+}
+
+TEST(NarrowNetwork, AStartEndsInCalm) {
+  for_each_plant([](Narrow& plant) {
+    ASSERT_TRUE(plant.world.stop_cleanly());
+    plant.world.run_for(1s);
+    plant.world.start_hosts();
+    plant.expect_calm_soon();
+  });
+}
+
+TEST(NarrowNetwork, OneLossyCableBurdensNoSoundHost) {
+  for_each_plant([](Narrow& plant) {
+    plant.world.network().impair({.affects = plant.world.around(bit(0)), .loss = 0.15});
+    plant.world.run_for(kTimeToCalm);
+    const std::uint64_t before = plant.host(1).node().traffic.sent;
+    plant.world.run_for(10s);
+    EXPECT_LT(plant.host(1).node().traffic.sent - before, 10 * plant.calm * 2);
+    plant.world.network().mend();
+  });
+}
+
+}  // namespace
+}  // namespace vplc::sim
