@@ -64,6 +64,7 @@
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
+- [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [If pings are blocked, late inputs count as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
@@ -144,7 +145,6 @@
 - [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
 - [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
-- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
 - [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
@@ -168,8 +168,8 @@
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
+- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
-- [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
 - [With one standby, a stall and a death lose the controller](kb20-stall-then-death.md)
@@ -206,7 +206,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 938
+## Closed: 950
 
 ### Access
 
@@ -222,6 +222,7 @@
 - [A cam switch fires for a way that the axis never went](cam-switch-fires-with-no-travel.md)
 - [A changed `FB_init` loses its write, untold](changed-set-up-loses-its-write.md)
 - [A changed task waits longer than either interval](changed-task-waits-too-long.md)
+- [A shutdown was clean though a station took no safe values](clean-shutdown-with-refused-safe-values.md)
 - [A clock past the year 2116 spoiled every log](clock-past-2116-spoils-the-log.md)
 - [Commands went by one host of a line that the plant had left](commands-go-by-an-old-line.md)
 - [COP reads inputs that nothing wires, or members in no known order](copy-reads-unwired-inputs.md)
@@ -229,11 +230,13 @@
 - [A drain of a host that is stopping skips its check](drain-of-a-stopping-host.md)
 - [An earlier drain could undo a later undrain](earlier-drain-undoes-later-undrain.md)
 - [Indirect members of an EDS assembly get the wrong size](eds-indirect-members-get-wrong-size.md)
+- [An EDS file with only multicast inputs was refused](eds-with-only-multicast-is-refused.md)
 - [An empty cell in a table of one column drops a scan](empty-cell-drops-a-scan.md)
 - [A plant rebuilt with earlier keys ran the replaced program](empty-host-runs-replaced-revision.md)
 - [Equal REALs can compare as unequal after arithmetic](equal-reals-can-compare-as-unequal-after-arithmetic.md)
 - [An exported interface lost its base](exported-interface-loses-its-base.md)
 - [A safety program that is exported by itself runs](exported-safety-program-runs.md)
+- [Two kinds of GSDML parameter record were never written](gsdml-records-are-left-out.md)
 - [Healing counts a host that was never up among the three that it keeps](healing-counts-a-newcomer.md)
 - [A stretch between `UID` and `UIE` faults if it begins near a slice's end](held-stretch-faults-now-and-then.md)
 - [An edit gives an edge, a feedback wire or a step another's state](hidden-state-goes-by-order.md)
@@ -246,6 +249,7 @@
 - [KB36: `vplc rekey` could succeed while the old key still drove outputs](kb36-old-key-drives-outputs-after-rekey.md)
 - [A key with very many dots ends `vplc check` with SIGSEGV](key-with-many-dots-crashes.md)
 - [The live view called a running machine safe](live-view-shows-a-past-stop.md)
+- [One lossy cable makes the sound hosts send five times their packets](lossy-cable-floods-sound-hosts.md)
 - [A slow task faults on the step budget, though a longer run does not](middling-run-faults-on-steps.md)
 - [A TLS broker's outage spun every host](n101-tls-outage-spins.md)
 - [One request with no token took a host's memory without bound](n15-request-without-token-takes-memory.md)
@@ -273,6 +277,7 @@
 - [A slow task's queue of edges overrides a force and a substitute](slow-tasks-queue-overrides-a-force.md)
 - [A spare with an old token blocked every change with a client's own id](spare-with-old-token-blocks-changes.md)
 - [A stand-in answers another library's calls](stand-in-answers-another-library.md)
+- [A station kept a netmask that left the hosts out](station-keeps-a-wrong-netmask.md)
 - [A stop speeds a slave up, and a ramp onto a cam throws it back](stop-speeds-a-slave-up.md)
 - [A survey takes a hundred times as long for ten times the unknown names](survey-is-quadratic-in-unknown-names.md)
 - [`operate.token` could not be replaced while the newest rules refused a program](token-is-not-replaced-under-old-rules.md)
@@ -308,6 +313,7 @@
 - [A large tag stayed `bad_tag` once there was room](large-tag-stays-bad.md)
 - [A `latch` input replayed old levels after a halt](latch-replays-edges-after-halt.md)
 - [A late repeat of a stop stops the controller again](late-repeat-of-a-stop.md)
+- [Two lost frames trip a line, since other lines' lost answers switch off its repeats](lost-answers-switch-repeats-off.md)
 - [Many exposed tags went stale on hosts that were short of CPU](many-tags-on-busy-hosts.md)
 - [`vplc write` took `-inf` for an option](minus-inf-taken-for-option.md)
 - [An MQTT command was dropped while a deploy exposed another tag](mqtt-command-is-dropped-in-a-deploy.md)
@@ -697,6 +703,7 @@
 - [`vplc up` drove a device beyond loopback after a deploy](n65-up-drives-device-beyond-loopback.md)
 - [A host that restarted on an edited file was no protection](n71-restart-on-edited-file.md)
 - [With one host of two down, a field's restart lost the controller](n83-field-restart-beside-dead-host.md)
+- [A rolling restart lost a multicast adapter's pulses](new-standby-does-not-hear-the-group.md)
 - [A deploy that gets no thread for its devices ends every host](no-thread-for-devices-ends-hosts.md)
 - [An old output waits in the host's own queue, behind the filter](old-output-waits-in-the-hosts-queue.md)
 - [A field without etcd goes on writing to a device that has moved](outdated-field-fights-for-device.md)
@@ -704,6 +711,7 @@
 - [Scans that overrun leave the last outputs on](overruns-leave-devices-on.md)
 - [A socket that asks for any UDP port can get PROFINET's](own-socket-takes-profinets-port.md)
 - [A deploy that passed a device between controllers exited with 1](passed-device-times-deploy-out.md)
+- [A pause in reading lost latched pulses, and nothing told](pause-in-reading-loses-pulses-untold.md)
 - [A `stay_safe` machine started when its field came back](permit-outlives-a-start.md)
 - [A program runs on zeros in place of a new device's inputs](program-runs-without-a-new-device.md)
 - [Protected two periods early](protected-two-periods-early.md)
@@ -1038,6 +1046,7 @@
 - [A drive floats during a slow task's first run](drive-floats-in-a-first-run.md)
 - [The list gave no reason for a dropped capture](dropped-capture-has-no-reason.md)
 - [`/v1/events` said too early that there were no more](events-end-too-early.md)
+- [One failed read of a station's diagnoses was taken for none](failed-read-hides-a-diagnosis.md)
 - [A fault's event named the line of an older source](fault-event-has-old-line.md)
 - [The fault page promised more than the known issues allow](fault-page-promises-too-much.md)
 - [Firewall hides a dead network](firewall-hides-a-dead-network.md)
@@ -1109,6 +1118,7 @@
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)
 - [A late echo was taken for that of the next test](kb11-late-answers.md)
 - [A host's name that moved to another address was never followed](kb24-name-that-moves.md)
+- [A route that once led elsewhere ended the test of UDP port 2222](late-address-ends-the-knocks.md)
 - [A late scan gives a continuous task its whole slice](late-scan-waits-for-a-continuous-task.md)
 - [`verify` called a sound run broken beside a spare that does not record](learner-passes-for-unrecorded-standby.md)
 - [The status shows a coupler's lock only while the program runs](lock-is-hidden-while-stopped.md)
@@ -1145,6 +1155,7 @@
 - [A reset from before a rebuild could be replayed](reset-replayed-after-a-rebuild.md)
 - [After an outage of the hosts' network, a restart beats a standby that has every scan](restart-beats-a-live-copy.md)
 - [A restarted field does not drive a coupler whose removal is held up](restarted-field-leaves-a-leaving-coupler.md)
+- [A port that had left and come back passed no PROFINET frame or ARP](returned-port-passes-no-frames.md)
 - [A coupler that one deploy brings back is switched off early for the next](returning-coupler-is-switched-off.md)
 - [Returning couplers stay unused](returning-couplers-stay-unused.md)
 - [A standby that returned invented a met condition](returning-standby-meets-condition.md)
@@ -1157,6 +1168,7 @@
 - [A stall can refuse a sound start, setpoint, drain or reset](stall-refuses-sound-commands.md)
 - [A stall within a long watchdog steps a drive's target](stall-steps-a-target.md)
 - [A standby that could not reach the couplers counted as protection](standby-cut-from-couplers.md)
+- [A standby in a rack that is being cut off takes the line from a sound primary](standby-in-a-cut-rack-takes-the-line.md)
 - [After a fault, the only standby stays in its primary's rack for 20 scans](standby-stays-in-the-primarys-rack.md)
 - [A standby that reached only a minority of the couplers counted as protection](standby-that-reaches-a-minority.md)
 - [Standbys are blamed for couplers that are off](standbys-blamed-for-couplers-that-are-off.md)
