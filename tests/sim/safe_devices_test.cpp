@@ -378,7 +378,7 @@ TEST(SafeDevices, ARemovedOneThatMissesARequestIsTriedAgain) {
 }
 
 TEST(SafeDevices, OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried) {
-  for (const int refusals : {100, INT_MAX}) {
+  for (const int refusals : {300, INT_MAX}) {
     GrowingLine line;
     line.change();
     line.world.run_for(5 * kPeriod);
@@ -389,6 +389,7 @@ TEST(SafeDevices, OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried) {
     line.change();
     const StockDevice& twin = line.world.stock()[{1, GrowingLine::kTwin}];
     ASSERT_TRUE(line.world.run_until([&] { return !twin.log.empty(); }, 11s));
+    EXPECT_EQ(line.tank().log.back().outputs == Bytes(4, 0xEE), refusals != INT_MAX);
     const std::pair tried(line.tank().refusals, line.tank().log.size());
     line.world.run_for(2s);
     EXPECT_EQ(std::pair(line.tank().refusals, line.tank().log.size()), tried);
