@@ -167,8 +167,9 @@ class CompiledProgram final : public Program {
     return parse_tag(tag, text);
   }
 
+  [[nodiscard]] bool has_fault_routines() const { return faulted_flag_ != nullptr; }
   [[nodiscard]] bool has_faulted_routine(ByteView image) const {
-    return faulted_flag_ != nullptr && image[faulted_flag_->offset] != 0;
+    return has_fault_routines() && image[faulted_flag_->offset] != 0;
   }
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] const Meanings& meanings() const { return meanings_; }
@@ -392,6 +393,11 @@ const ButtonReaders& button_readers_of(const Program& program) {
   static const ButtonReaders kNone;
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr ? compiled->button_readers() : kNone;
+}
+
+bool may_keep_faulted_scans(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr && compiled->has_fault_routines();
 }
 
 std::optional<std::uint32_t> late_mark_of(const Program& program) {

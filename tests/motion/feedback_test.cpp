@@ -184,6 +184,22 @@ TEST(Encoder, AnAbsoluteOneKeepsItsAngleThroughARestartAfterItsCountHasWrapped) 
   EXPECT_EQ(rig["E.ActualPosition"], angle);
 }
 
+TEST(Encoder, KeepsItsWrapsIfTheProgramAssignsThatItIsAbsolute) {
+  const auto program = compile_text(R"(PROGRAM Main
+    VAR E : AXIS_REF; END_VAR
+    E.AbsoluteEncoder := TRUE;
+    END_PROGRAM
+    VAR_CONFIG Main.E.Drive.Position AT %ID4 : DINT; END_VAR)");
+  Rig rig(program, {8});
+  for (std::uint32_t step = 0; step < 11; ++step) {
+    report(rig, 0, static_cast<std::int32_t>(step * 1'000'000'000U));
+    rig.scan();
+  }
+  rig.change_to(program, true);
+  rig.scan(3);
+  EXPECT_EQ(rig["E.ActualPosition"], 1e10);
+}
+
 TEST(Feedback, NoDriveIsEnabledDuringALongFirstRun) {
   Rig rig(compile_text(R"(
     VAR_GLOBAL D : AXIS_REF; HasRun : BOOL; END_VAR

@@ -128,6 +128,39 @@ TEST_F(Stop, ACamMayReachTheLimitsAndAStopOfItPassesNeither) {
   EXPECT_EQ(rig_.get("X.", "ErrorID SetVelocity"), "mcErrorLimit 0.0");
 }
 
+TEST(ChainedGear, ReachesItsLimitIfTheAxisThatLeadsItEndsThere) {
+  // A follows M by a gear or a cam, and B follows A. Their own ramps are far gentler than M's.
+  const auto program = compile_text(R"(PROGRAM Main
+    VAR
+      M, A, B : AXIS_REF_VIRTUAL := (Acceleration := 100.0, Deceleration := 100.0);
+      Line : MC_CAM_REF := (Count := 2, Points := [
+        (Curve := mcLine), (Master := 100.0, Slave := -200.0)]);
+      Powers : ARRAY[1..3] OF MC_Power; Home : MC_Home; Select : MC_CamTableSelect; Cam : MC_CamIn;
+      First, Second : MC_GearIn; ByCam, Go : BOOL;
+      Move : MC_MoveAbsolute := (Velocity := 500.0, Acceleration := 5000.0, Deceleration := 5000.0);
+    END_VAR
+    Powers[1](Axis := M, Enable := TRUE);
+    Powers[2](Axis := A, Enable := TRUE);
+    Powers[3](Axis := B, Enable := TRUE);
+    Home(Axis := B, Execute := Powers[3].Status AND Go);
+    Select(Master := M, Slave := A, CamTable := Line, Execute := TRUE, Periodic := FALSE);
+    Cam(Master := M, Slave := A, Execute := Home.Done AND ByCam, CamTableID := Select.CamTableID);
+    First(Master := M, Slave := A, Execute := Home.Done AND NOT ByCam, RatioNumerator := -2);
+    Second(Master := A, Slave := B, Execute := Home.Done, RatioNumerator := -3);
+    Move(Axis := M, Execute := Second.InGear, Position := 100.0);
+    END_PROGRAM)");
+  for (const std::string link : {"ByCam=0", "ByCam=1"}) {
+    for (const int limit : {600, 500}) {
+      Rig rig(program);
+      rig.set("", link + " Go=1 B.HighLimit=" + std::to_string(limit));
+      rig.until("Move.Done");
+      rig.scan(3000);
+      EXPECT_EQ(rig.get("B.", "ErrorID"), limit == 600 ? "mcNoError" : "mcErrorLimit") << link;
+      EXPECT_LE(rig["B.SetPosition"], limit + 1e-8) << link;
+    }
+  }
+}
+
 TEST_F(Stop, IsRefusedForNoInputOrSetting) {
   for (const std::string block : {"OfX.Stop", "OfX.Halt"}) {
     for (const std::string& wrong :

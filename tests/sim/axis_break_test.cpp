@@ -80,6 +80,15 @@ TEST_P(AxisBreak, IsNoneInATakeoverOrAShortSilence) {
   EXPECT_EQ(intact(), 0b111U);
 }
 
+TEST_P(AxisBreak, IsNoneInATakeoverDuringASilence) {
+  World& world = plant_.world;
+  for (std::uint32_t i = 0; i < world.host_count(); ++i)
+    world.cut(world.between_host_and_field(i), 120ms);
+  world.run_for(60ms);
+  plant_.host(world.primary(0).value()).crash();
+  EXPECT_EQ(intact(), 0b111U);
+}
+
 TEST_P(AxisBreak, HaltsAllAxesWhenTheProgramsTimeHasStoodStill) {
   freeze_hosts(2s);
   EXPECT_EQ(intact(), 0U);

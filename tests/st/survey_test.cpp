@@ -296,6 +296,14 @@ TEST_F(Surveys, NoNameOfTheProgramsOwnHidesAStandIns) {
   }
 }
 
+TEST_F(Surveys, AStepMaySetAStandInsVariable) {
+  save("lib.st", "{stand_in 'Lib'}\nVAR_GLOBAL Horn AT %QX0.0 : BOOL; END_VAR\n");
+  save("main.st", program_of("Horn : BOOL;", "INITIAL_STEP First: Lib.Horn(N); END_STEP"));
+  std::stringstream out;
+  run_offline(*compile({folder_.path()}, {}), {.scans = 1}, out);
+  EXPECT_THAT(out.str(), testing::EndsWith("\n1,1\n"));
+}
+
 TEST_F(Surveys, AStandInDoesNotAnswerForAnotherLibrary) {
   const std::string units =
       "FUNCTION FLOOR : INT VAR_INPUT x : LREAL; END_VAR RETURN; END_FUNCTION\n"

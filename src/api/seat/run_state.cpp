@@ -110,6 +110,13 @@ std::string advice_on_stop(const SeatVisit& visit) {
   return visit.seat().halts.by_operator ? " Only `vplc start` ends its stop." : "";
 }
 
+const char* state_after_fault(const st::Program& program, ByteView image) {
+  if (st::keeps_faulted_scan(program, image)) return "as the fault routine left them";
+  return st::may_keep_faulted_scans(program)
+             ? "as a fault routine left them, or if none ran, as before the scan that faulted"
+             : "as before the scan that faulted";
+}
+
 client::Reply clear_fault(SeatVisit& visit) {
   Bytes image;
   if (client::Reply reply = visit.fetch_image(image); !reply.done()) return reply;
@@ -117,12 +124,10 @@ client::Reply clear_fault(SeatVisit& visit) {
   const client::Reply reply =
       visit.change(warm_restart_patches(visit.loaded(), image), RunCommand::run);
   if (visit.repeated()) return saying(reply, describe_repeat(visit));
-  const char* const kept = st::keeps_faulted_scan(visit.program(), image)
-                               ? "as the fault routine left them"
-                               : "as before the scan that faulted";
-  return saying(reply, fmt::format("Restarted after the fault at {}. Retained variables are {}. "
-                                   "All others have their initial values.{}",
-                                   fault, kept, advice_on_stop(visit)));
+  return saying(
+      reply, fmt::format("Restarted after the fault at {}. Retained variables are {}. "
+                         "All others have their initial values.{}",
+                         fault, state_after_fault(visit.program(), image), advice_on_stop(visit)));
 }
 
 /// Logix runs its prescan on entering Run mode, so that no sealed-in coil starts a motor unasked.

@@ -389,6 +389,9 @@ void Reference::run_scan(const Reported& reported) {
   if (fault && !scan.is_kept) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
                 describe(scan.scan), program.describe(fault));
+  } else if (!fault && scan.is_kept) {
+    case_.found(Violation::wrong_output, "{} faulted, but the reference runs through",
+                describe(scan.scan));
   }
   replica::apply_forces(scan.forces, image_, [](Region) {});
   inputs_.note_differences(image_);

@@ -22,12 +22,12 @@ bool gives_position(const CouplerSet& couplers, const st::WiredAxis& axis, const
 
 }  // namespace
 
-void AxisBreaks::note_roster(const Roster& last, const Roster& next, const Tenure& tenure) {
+void AxisBreaks::note_roster(const Roster& last, const Roster& next, const Departures& departures) {
   if (next.has_lives_of(last)) [[likely]]
     return;
   for (const std::size_t coupler : Bits(next.members() & kCouplerVoters)) {
     const wire::Life life = next.life_of(coupler);
-    if (!last.has(coupler, life) && !tenure.remembers(coupler, life)) rebooted_ |= only(coupler);
+    if (!last.has(coupler, life) && !departures.has(coupler, life)) rebooted_ |= only(coupler);
   }
 }
 

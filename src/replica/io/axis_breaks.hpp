@@ -9,7 +9,7 @@
 #pragma once
 
 #include "replica/context.hpp"
-#include "replica/start/tenure.hpp"
+#include "replica/state/departures.hpp"
 #include "replica/state/image.hpp"
 #include "st/drives.hpp"
 #include "wire/patch.hpp"
@@ -32,7 +32,7 @@ class AxisBreaks {
     room_.reset();
   }
   /// A coupler that comes back from a silence with the life that it had has not rebooted.
-  void note_roster(const Roster& last, const Roster& next, const Tenure& tenure);
+  void note_roster(const Roster& last, const Roster& next, const Departures& departures);
   void halt_all(Image& image);
   /// Call it once the image has this scan's inputs and links.
   void tell(const Edition& edition, const Context& context, Image& image);

@@ -74,6 +74,7 @@ void Copy::advance(ScanId scan) {
   image.write_dates().follow(ledger(), scan, is_next, context.services.platform);
   held = scan;
   if (context.devices != nullptr) context.devices->on_held(scan, ledger());
+  if (context.edition_of(ledger()).axes) departures.note(image.roster());
   lineage.add(scan);
   releaser.begin(scan);
   storage.cancel_retry();

@@ -15,6 +15,7 @@
 #include "replica/roles/courtesy.hpp"
 #include "replica/roles/planner.hpp"
 #include "replica/start/storage.hpp"
+#include "replica/state/departures.hpp"
 #include "replica/state/lineage.hpp"
 #include "replica/tape/taping.hpp"
 
@@ -205,6 +206,8 @@ struct Copy {
   bool fellow_is_near = false;
   /// The roster that every rival is known to have reached. It lags the ledger's after a change.
   Roster agreed;
+  /// Kept only while the program has axes with drives or encoders.
+  Departures departures;
   /// It began the run and has owned it ever since, and no scan has had a voter. So no rival has
   /// one.
   bool lacks_first_voters = false;

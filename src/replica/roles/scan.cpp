@@ -76,7 +76,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if ((ledger.stopped & kStoppedByOperator) != 0) [[unlikely]]
     image.set(ledger.obeyed, ledger.obeyed.with(copy.storage.start().holds.by_operator));
   const Edition& edition = copy.context.edition_of(ledger);
-  if (edition.axes) breaks.note_roster(image.roster(), orders.roster, copy.tenure);
+  if (edition.axes) breaks.note_roster(image.roster(), orders.roster, copy.departures);
   image.set_roster(orders.roster);
   for (std::size_t seat = 0; seat < kMaxSeats; ++seat) {
     image.set(ledger.strikes[seat].last, copy.planner.strikes()[seat].last);

@@ -1,4 +1,4 @@
-"""Breaks in an axis's world that take a whole plant."""
+"""Breaks in an axis's world, and faults of Logix, that take a whole plant."""
 
 from plant_case import PlantCase
 
@@ -31,6 +31,17 @@ JOG = """<RSLogix5000Content TargetType="Controller"><Controller><Tags>
 <Programs><Program Name="Main" MainRoutineName="Run"><Routines><Routine Name="Run" Type="RLL">
 <RLLContent><Rung Type="N"><Text>XIC(Start)MAJ(Belt,Jog,0,100,Units per sec,1000,Units per sec2,
 1000,Units per sec2,Trapezoidal,0,0,% of Time,Disabled,Programmed,0,None);</Text></Rung>
+</RLLContent></Routine></Routines></Program></Programs>
+<Tasks><Task Name="Task" Type="CONTINUOUS">
+<ScheduledPrograms><ScheduledProgram Name="Main"/></ScheduledPrograms></Task></Tasks>
+</Controller></RSLogix5000Content>"""
+TROUBLE = """<RSLogix5000Content TargetType="Controller"><Controller><Tags>
+<Tag Name="No" DataType="DINT"/><Tag Name="Logged" DataType="DINT"/>
+<Tag Name="Table" DataType="DINT" Dimensions="5"/></Tags>
+<Programs><Program Name="Main" MainRoutineName="Run" FaultRoutineName="Trouble"><Routines>
+<Routine Name="Run" Type="RLL"><RLLContent><Rung Type="N"><Text>CLR(Table[No]);</Text></Rung>
+</RLLContent></Routine>
+<Routine Name="Trouble" Type="RLL"><RLLContent><Rung Type="N"><Text>MOV(1,Logged);</Text></Rung>
 </RLLContent></Routine></Routines></Program></Programs>
 <Tasks><Task Name="Task" Type="CONTINUOUS">
 <ScheduledPrograms><ScheduledProgram Name="Main"/></ScheduledPrograms></Task></Tasks>
@@ -72,3 +83,19 @@ class RestoreTest(AxisCase):
         self.expect("Belt.CommandVelocity", "100.0")
         self.run_vplc("restore", self.plant, "line", backup)
         self.expect("Belt.CommandVelocity", "0.0")
+
+
+class StandingFaultTest(AxisCase):
+    def write_plant(self):
+        self.write_small_plant(TROUBLE, 'period = "40ms"\n', "line.L5X")
+
+    def test_a_resume_after_a_restart_does_not_deny_what_the_routine_wrote(self):
+        up = self.up()
+        self.run_vplc("write", self.plant, "line", "No", "9", statuses=(0, 1))
+        self.wait_for_state("faulted")
+        self.run_vplc("write", self.plant, "line", "No", "0")
+        self.interrupt(up)
+        self.start("up", self.plant)
+        self.wait_for_state("faulted")
+        self.assertIn("fault routine left them", self.run_vplc("resume", self.plant, "line").stdout)
+        self.expect("Logged", "1")

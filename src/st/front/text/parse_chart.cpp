@@ -78,7 +78,8 @@ void Parser::parse_step(sfc::Chart& chart, std::vector<std::pair<std::string, Po
   while (!accept("END_STEP")) {
     if (at_step() || at_transition() || at_top_level()) expect("END_STEP");
     const auto inner = builder.enter(peek().position, "");
-    std::string action(peek().kind == TokenKind::address ? take().text : expect_name().text);
+    std::string action = accept(".") ? "." : "";
+    action += peek().kind == TokenKind::address ? take().text : expect_name().text;
     while (accept(".")) action += fmt::format(".{}", take().text);
     expect("(");
     const std::string_view qualifier = at_any({")", ","}) ? "" : expect_name().text;

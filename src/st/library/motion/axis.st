@@ -101,7 +101,8 @@ FUNCTION_BLOCK AXIS_REF
       Wiring := Wired;
       Addresses := WiredAt;
       Deafen();
-      Counts := SEL(Waits < 0 AND AbsoluteEncoder, 0, Quarters * 16#40000000);
+      // At a start, the program may have yet to assign AbsoluteEncoder.
+      Counts := SEL(Waits < 0, 0, Quarters * 16#40000000);
       Span := -1.0;
     END_IF;
     IF Waits < 0 THEN
@@ -127,7 +128,11 @@ FUNCTION_BLOCK AXIS_REF
     END_IF;
     Moved := Drive.Position - TO_DINT(Counts);
     Counts := Counts + Moved;
-    IF AbsoluteEncoder THEN Quarters := Counts / 16#40000000; END_IF;
+    IF AbsoluteEncoder THEN
+      Quarters := Counts / 16#40000000;
+    ELSIF Waits = 0 THEN
+      Quarters := 0;
+    END_IF;
     Seconds := MC__Seconds(LTIME() - Stamp);
     IF NOT IsHeard OR WasHalted OR (WasCutOff AND Moved <> 0 AND NOT Powered) THEN
       BreakPath();

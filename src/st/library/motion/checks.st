@@ -77,25 +77,43 @@
   // far as its limit, and loses its power there.
   METHOD PRIVATE StopsWithin : BOOL
     VAR_INPUT Room, V, A : LREAL; END_VAR
-    VAR Sign, Firmest : LREAL; END_VAR
+    VAR Sign : LREAL; END_VAR
     Sign := MC__Sign(V);
     StopsWithin := TRUE;
     IF Sign = 0.0 OR NOT HasOwnRamp() THEN RETURN; END_IF;
     CASE Now.Kind OF
       MC__Kind#mc__Gear:
-        Firmest := Deceleration;
-        IF Now.Master.HasEnd() THEN
-          Firmest := MAX(Firmest, Now.Master.Now.Limits.Deceleration * ABS(Now.OfSlave / Now.OfMaster));
-        END_IF;
-        StopsWithin := V * V <= 2.0 * Firmest * (Room + 1.0E-6);
+        StopsWithin := V * V <= 2.0 * Deceleration * (Room + 1.0E-6) OR_ELSE IsLedWithin(Room, V);
       MC__Kind#mc__Cam:
-        StopsWithin := V * V <= 2.0 * Deceleration * Room
-            OR_ELSE Coupling.WayAhead(Now, Now.Cam.Table, Sign)
-                    + MAX(Sign * WayLeft(), Sign * Overrun(Path.V, Path.A, Path.Limits), 0.0) <= Room + 1.0E-6;
+        StopsWithin := V * V <= 2.0 * Deceleration * Room OR_ELSE WayOnCam(Sign) <= Room + 1.0E-6;
     ELSE
       StopsWithin := Sign * Overrun(V, A, OwnLimits()) <= Room
           OR_ELSE (HasEnd() AND_THEN Sign * Overrun(V, A, Now.Limits) <= Room + 1.0E-6);
     END_CASE;
+  END_METHOD
+
+  // Of a gear: whether the axis that leads it, through any gears between, keeps it within that way.
+  METHOD PRIVATE IsLedWithin : BOOL
+    VAR_INPUT Room, V : LREAL; END_VAR
+    VAR Leader : REFERENCE TO AXIS_REF; Ratio : LREAL; END_VAR
+    Leader REF= Now.Master;
+    Ratio := Now.OfSlave / Now.OfMaster;
+    WHILE Leader.Now.Kind = MC__Kind#mc__Gear AND Leader.Path.IsOver DO
+      Ratio := Ratio * Leader.Now.OfSlave / Leader.Now.OfMaster;
+      Leader REF= Leader.Now.Master;
+    END_WHILE;
+    IF Leader.HasEnd() THEN
+      IsLedWithin := V * V <= 2.0 * Leader.Now.Limits.Deceleration * ABS(Ratio) * (Room + 1.0E-6);
+    ELSIF Leader.Now.Kind = MC__Kind#mc__Cam AND Path.IsOver THEN
+      IsLedWithin := ABS(Ratio) * Leader.WayOnCam(SEL(V * Ratio > 0.0, -1.0, 1.0)) <= Room + 1.0E-6;
+    END_IF;
+  END_METHOD
+
+  // The furthest that its cam, and the ramp onto that, can take it in the direction of `Sign`.
+  METHOD PRIVATE WayOnCam : LREAL
+    VAR_INPUT Sign : LREAL; END_VAR
+    WayOnCam := Coupling.WayAhead(Now, Now.Cam.Table, Sign)
+                + MAX(Sign * WayLeft(), Sign * Overrun(Path.V, Path.A, Path.Limits), 0.0);
   END_METHOD
 
   // Whether its order ends at rest, by a ramp of its own.
