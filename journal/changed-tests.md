@@ -856,3 +856,16 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `test_a_force_outlives_its_host_but_not_a_restart` waits for `stopped` after the restart. `test_a_controller_moves_to_other_hosts_with_its_values_and_forces` releases its force before its shutdown | The same rule: a start that loses a force begins stopped |
 | The simulator's operator starts a controller that came back stopped, if the plant has clients. `Levels.TheDisksKeepTheLevelWithoutTheRevision` has none | The same rule: its clients force tags at random |
 | `test_it_goes_back_with_etcd_only_once_the_hosts_have` must be refused a plain resume, and forces it | Stricter. It puts all disks back, which [the hosts now see](only-members-count.md) |
+
+## 0.9.0, by second readers
+
+### Motion and Logix
+
+| Change | Verdict |
+|---|---|
+| `Block.IsAbortedByAnotherOrWaitsForIt` fills the buffer with a move | As strict. It still demands the error for a full buffer |
+| Two tests of `Drive` set a `MaxLag` first | As strict for such a drive. One with none now stops, which has its own test and a line in the changelog |
+| The auditor and the reference, in a scan that is marked as kept | The reference was weaker, since it also let such a scan run through. It now demands the fault, as a replay does |
+| The random test of orders allows two slaves twice and four times the step that it first did | Weaker than its first version, which no release had. The bound follows from the firmest ramp and the two ratios, so it stays |
+| `ACopyMayNotLeaveAStatedMember` became `ACopyFindsStatedMembersAsTheirAddressesLie` | As strict. The copy that is no longer refused has its value checked, and a gap is still refused |
+| A tester's script gives `--accept-loss` to a deploy that takes a drive from its axis | As strict. Only its set-up differs |
