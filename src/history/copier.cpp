@@ -20,6 +20,7 @@ constexpr Duration kClosedPortInterval = 200ms;
 constexpr std::size_t kNearHosts = 8;
 /// For an answer that is due.
 constexpr Duration kPatience = 1s;
+constexpr Duration kLongestPage = 1min;
 /// While more sources than this are silent, they are more likely busy than down.
 constexpr int kLikelyDown = 2;
 constexpr int kMostDoublings = 5;
@@ -55,6 +56,8 @@ class Copier {
     Time due{};
     Time missed{};
     int failures = 0;
+    /// What its pages get on top of the patience, since one did not arrive whole in time.
+    Duration time_for_page{};
     /// It answers, but has no history or refuses the token.
     bool useless = false;
     /// Its last request got neither an answer nor a refusal.
@@ -143,7 +146,7 @@ class Copier {
     client::Fetch fetch = client::fetch_from(
         *plant_, credentials_.value(), host,
         path_of(FeedRequest{.after = source.cursor, .keeps = true, .waits = waits}));
-    fetch.timeout = wait + patience();
+    fetch.timeout = wait + patience() + source.time_for_page;
     source.asked = os::now();
     source.due = time_now() + duration_cast<Time>(wait);
     fetcher_.start(host, std::move(fetch));
@@ -152,6 +155,11 @@ class Copier {
   void take(const client::Fetched& answer) {
     const std::string& name = plant_->hosts[answer.key].name;
     Source& source = source_at(answer.key);
+    // The page was on its way, so the host is up and the link is slow.
+    if (answer.timed_out && !answer.body.empty() && source.time_for_page < kLongestPage) {
+      source.time_for_page = 4 * std::max(source.time_for_page, kPatience);
+      return;
+    }
     source.silent = answer.end != client::Fetched::End::answered &&
                     answer.end != client::Fetched::End::port_closed;
     if (answer.end != client::Fetched::End::answered)
@@ -169,6 +177,7 @@ class Copier {
       if (!page->more) history_.record_host(name, page->next.life, true, time_now());
       source.cursor = page->next;
       source.more = page->more;
+      if (!page->more) source.time_for_page = {};
       source.drained = source.drained || !page->more;
     }
     source.failures = 0;
@@ -181,6 +190,7 @@ class Copier {
     const std::size_t hosts = plant_->hosts.size();
     const bool is_near = (host + hosts - plant_->host_index(history_.host())) % hosts <= kNearHosts;
     const int turns = is_near ? 1 : static_cast<int>(1 + asked_.size() / kNearHosts);
+    source.time_for_page = {};
     if (source.failures == 0) source.missed = std::min(source.due, time_now());
     source.failures = std::min(source.failures + 1, kFailuresToBeDown + 1);
     source.not_before = source.asked + turns * (source.usable() ? 0s

@@ -31,9 +31,10 @@ class Recovery {
   /// one controller at a time finds out for all when they do again.
   bool may_repeat_again(const Timing& timing, Instant now);
 
-  /// Other segments answer in time, so one that does not has more likely lost its frames.
+  /// Other segments have answered in time since a scan's frames left. They may all share one round.
+  /// One that is still silent has then more likely lost its frames.
   [[nodiscard]] bool field_is_prompt(const Timing& timing, Instant now) const {
-    return hears_field(timing, now) && now >= field_late_until_;
+    return field_heard_ > now - timing.frame_retry * 4 - lag_ && now >= field_late_until_;
   }
   [[nodiscard]] bool hears_field(const Timing& timing, Instant now) const {
     return field_heard_ > now - timing.frame_retry * 2 - lag_;

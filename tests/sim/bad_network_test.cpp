@@ -5,11 +5,16 @@ namespace vplc::sim {
 namespace {
 
 TEST(BadNetwork, LostFramesTripNothingWhileOtherLinesLoseAnswers) {
-  for (const int lost : {2, 3}) {
-    SCOPED_TRACE(lost);
+  for (const int run : {0, 1, 2, 3}) {
+    SCOPED_TRACE(run);
+    const int lost = 2 + run % 2;
     const Shape shape{
         .controllers = 60, .standbys = 2, .couplers = 1, .period = 100ms, .clients = 0};
-    Scenario plant(shape);
+    sim::Setup setup = small_plant(shape, 1);
+    // In one round, all lines want their repeats at the same moment.
+    for (plant::Controller& controller : setup.plant.controllers)
+      controller.phase *= run < 2 ? 1 : 0;
+    Scenario plant(shape, std::move(setup));
     plant.world.excuse_deadlines();
     const auto is_of_first = [](const Packet& packet) {
       return parcels_of(packet.datagram).front().controller == 1;

@@ -103,6 +103,14 @@ TEST(Members, ChangeWithNoLateOrDegradedScan) {
   }
 }
 
+TEST(Members, ChangeOverALongRoundTrip) {
+  for (const Duration latency : {28ms, 45ms}) {
+    Site site({.hosts = 4, .standbys = 2, .period = 1s, .latency = latency, .clients = 0},
+              {0, 1, 2});
+    EXPECT_TRUE(site.reseater.move_to({0, 1, 2, 3}, 60s)) << to_ms(latency);
+  }
+}
+
 TEST(Members, OutliveAnyOneFaultAtAnyStep) {
   for (std::uint64_t seed = 1; seed <= seeds(60); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);

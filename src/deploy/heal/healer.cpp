@@ -21,6 +21,8 @@ constexpr Duration kLongestPause = 3s;
 /// A host with many neighbours may take longer, since each question costs as much as a scan.
 constexpr Duration kPauseForEach = 250ms;
 constexpr Duration kLongestPauseWithMany = 10s;
+/// While a question is open.
+constexpr Duration kListenEvery = 50ms;
 /// However much news there is.
 constexpr Duration kLeastBetweenRounds = 20ms;
 /// Of the controllers whose primary is here, so many change their seats at once. One that takes
@@ -61,8 +63,12 @@ std::jthread Healer::start() {
     while (!stop.stop_requested()) {
       const Duration pause = round(true);
       std::this_thread::sleep_for(kLeastBetweenRounds);
-      std::unique_lock lock(mutex_);
-      news_.wait_for(lock, stop, pause, [&] { return !callers_.empty(); });
+      for (const Instant end = os::now() + pause; os::now() < end && !stop.stop_requested();) {
+        const Duration left = end - os::now();
+        const Duration wait = lookout_.listen() ? std::min(left, kListenEvery) : left;
+        std::unique_lock lock(mutex_);
+        if (news_.wait_for(lock, stop, wait, [&] { return !callers_.empty(); })) break;
+      }
     }
   });
 }

@@ -45,6 +45,15 @@ std::set<std::uint32_t> Lookout::ask(const plant::Plant& plant,
   return turns;
 }
 
+bool Lookout::listen() {
+  while (!fetcher_.idle()) {
+    const std::optional<client::Fetched> ended = fetcher_.wait(os::now());
+    if (!ended) return true;
+    take(*ended);
+  }
+  return false;
+}
+
 bool Lookout::take(const client::Fetched& ended) {
   const std::string name = std::move(requests_.extract(ended.key).mapped().host);
   Peer& peer = peers_[name];

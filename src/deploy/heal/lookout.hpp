@@ -17,6 +17,9 @@ class Lookout {
   /// those that were silent the last time. Gives those that have given it their turn, if it asks.
   std::set<std::uint32_t> ask(const plant::Plant& plant, const std::set<std::uint32_t>& hosts,
                               bool wants_turn = false);
+  /// Takes the answers that have come since, and does not wait. A new connection takes several
+  /// round trips, and gets on only within this call or `ask`. True if any question is still open.
+  bool listen();
   /// Of these hosts, which it has asked. It forgets how any others were.
   Sightings sightings_of(const plant::Plant& plant, const std::set<std::uint32_t>& hosts,
                          const std::string& revision);

@@ -147,8 +147,9 @@ void Releaser::poll(Instant now) {
     return;
   }
   schedule::Recovery& recovery = context_.services.recovery;
-  const bool is_last_chance = retries_ + 1 == kMostRetries && recovery.field_is_prompt(timing, now);
-  const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 || is_last_chance ||
+  const bool seems_lost = (retries_ + 1 == kMostRetries || recovery.loses_answers(now)) &&
+                          recovery.field_is_prompt(timing, now);
+  const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 || seems_lost ||
                           recovery.may_repeat_again(timing, now);
   const std::uint64_t posts = may_repeat ? hold_back(pending()) : 0;
   // Frames that have never left are no repeat, and must not wait for the lane to afford one.

@@ -72,7 +72,8 @@ void Usher::poll(Instant drained) {
   if (drained < ask_at_) return;
   Context& context = copy_.context;
   ask_at_ = kNever;
-  conclude_at_ = context.now() + kRoundTime + context.lag();
+  asked_at_ = context.now();
+  conclude_at_ = asked_at_ + kRoundTime + slowest_answer_ + context.lag();
   ticket_ = context.services.draw();
   const Storage& storage = copy_.storage;
   const std::uint64_t own = bit(context.spec.seat);
@@ -91,7 +92,12 @@ void Usher::on_report(const wire::Report& report) {
     is_busy_ = true;
     ask_at_ = context.now() + kLongestInterval / 10;
   }
-  if (conclude_at_ == kNever || report.ticket != ticket_) return;
+  if (ticket_ == 0 || report.ticket != ticket_) return;
+  if (conclude_at_ == kNever) {
+    // The round trip is long, so the next round waits for it.
+    slowest_answer_ = std::clamp(context.now() - asked_at_, slowest_answer_, kLongestInterval);
+    return;
+  }
   const std::uint64_t seat = bit(report.seat);
   const bool is_sound = copy_.storage.is_kin(report.disk) && report.disk.current;
   open_.heard |= seat;

@@ -62,6 +62,9 @@ class Usher {
   Answers last_;
   std::uint32_t ticket_ = 0;
   Duration interval_{};
+  /// When the last round began, and the longest that a seat has taken that missed its round.
+  Instant asked_at_;
+  Duration slowest_answer_{};
   Instant changed_at_;
   Instant ask_at_ = kNever;
   Instant conclude_at_ = kNever;
