@@ -17,7 +17,7 @@ struct Outcome {
 };
 
 Outcome outcome_of(std::string_view file, const Order& order) {
-  const Catalog catalog(file);
+  const Catalog catalog(file, vplc::kNewestLevel);
   Outcome outcome;
   Used used;
   outcome.cycle = assemble(catalog, order, outcome.station, used);
