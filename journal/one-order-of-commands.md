@@ -23,12 +23,12 @@ The primary's host sorts each write by the bits that it sets, so a structure, a 
 What had to be added against it:
 
 - **A stop that is written in a cycle** would refuse every start. From its third time it is idle, if it changes nothing. A panel's host still counts that series, since only it sees the connection. The primary counts it for all other clients.
-- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, or by the end of their own last stop if that is later. Another client's stop between those two times is missed. One mark cannot tell the two apart.
+- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, or by the end of their own last stop if that is later. The end of that stop counts only if the mark is still its own. Another client's stop is missed if it comes after the start and before that client's own stop is made. One mark cannot tell the two apart.
 - **The published status lags by up to 10 ms,** so an id that was fetched just after a stop's answer had the old mark. That answer now waits for the status.
 - **The kernel dates a request up to 20 ms late,** so a start that came just before a stop passed for later. It now counts as 20 ms older, and a stop is answered no sooner than that after its scan.
 - **An HTTP write counts as sent when it arrives.** `vplc start` goes by the connection's last answer. For writes that would refuse the first start on every idle connection after any stop.
 
-A stop by MQTT or OPC UA keeps its place for 250 ms, so that a setpoint and a stop still come in order. Then it is sent beside the write in flight, and the rest is dropped. Making that rest afterwards was rejected, since a start that nobody has declared could be in it.
+A stop by MQTT or OPC UA keeps its place for 250 ms, so that a setpoint and a stop still come in order. Then it is sent beside the write in flight, and the rest is dropped. Making that rest afterwards was rejected, since a start that nobody has declared could be in it. Only declared setpoints are kept.
 
 ## Panels' setpoints
 
@@ -44,7 +44,7 @@ A repeat used to give way only to a change. It now gives way to any write but th
 | Hidden variables for each `momentary` tag | It needs a deploy, and MQTT may pulse any BOOL |
 | The 320 bytes of the ledger that noted panels' writes for release 0.7.0. Chosen | 38 presses, each with its own phase and age |
 
-Release 0.8.0 writes to those bytes, and knows no list. So the list has the clock of the scan that last kept it up, and counts only in the next. The first line still gets a timer that 0.8.0 can follow, and a new primary takes its presses from there. Before the commit a stop in a halt is therefore kept, but answered `unknown`.
+Release 0.8.0 writes to those bytes, and knows no list. So the list has the clock of the scan that last kept it up, and counts only in the next. The first line still gets a timer that 0.8.0 can follow, and a new primary takes its presses from there. Before the commit a stop in a halt is therefore kept, but answered `unknown`. One that [would be owed to a running program](bugs/owed-stop-is-lost-in-a-handover-to-0.8.0.md) waits outside.
 
 A deploy takes each press to its new bit by the plan that carries the variables. A restart with another program has no such plan for variables that are not retained, so a kept stop then makes the controller begin stopped.
 
@@ -70,5 +70,5 @@ The testers' own loads ran again on three and four hosts, under kills, cuts, out
 
 ## What is left
 
-- A restart drops forces, and keeps retained values. So by reading, a retained `momentary` tag that is forced to TRUE at a power cut stays TRUE until it is next written.
+- A restart drops forces, and keeps retained values. So a retained `momentary` tag that is forced to TRUE at a power cut [stays TRUE after `vplc resume --start`](bugs/forced-button-stays-on-after-a-restart.md).
 - A third stop value in a row that changes nothing is taken for a cycle, even if an operator gave it. A start that races only that one is made.

@@ -15,7 +15,8 @@ import { isSame, shapeOf, statusOf, valueOf } from "./values.js";
 const ANY_RANK = -2;
 const SCALAR = -1;
 
-/** @typedef {{controller: string, tag: string, writable: boolean, stop_value?: number}} Exposed */
+/** @typedef {{stop_value?: number, setpoint?: boolean}} Meaning */
+/** @typedef {Meaning & {controller: string, tag: string, writable: boolean}} Exposed */
 /** @typedef {{epoch: number, cycle: number}} Scan */
 /** @typedef {Scan & {time: string, controller: string, changes: import("./values.js").Change[]}} Line */
 
@@ -27,6 +28,8 @@ export class Tag {
     this.writable = false;
     /** @type {number | undefined} The value that stops something. */
     this.stopValue = undefined;
+    /** It is declared to start and stop nothing. */
+    this.isSetpoint = false;
     /** The program holds its text so. */
     this.isLatin1 = false;
     /** A disabled item is no watcher, and may be enabled again. */
@@ -224,6 +227,7 @@ export class Tags {
       this.byName.set(`${each.controller}.${each.tag}`, tag);
       tag.allow(each.writable);
       tag.stopValue = each.stop_value;
+      tag.isSetpoint = each.setpoint === true;
     }
   }
 

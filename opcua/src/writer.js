@@ -10,7 +10,7 @@ import { OUTCOME_UNKNOWN, Write } from "./write.js";
 const AT_ONCE = 64;
 /** Of all sessions, for one controller. Behind more, an id grows too old before its write is made. */
 const MOST_UNDER_WAY = 256;
-/** For the writes ahead of it. Those that have not been begun by then are dropped. */
+/** For the writes ahead of it. Those not begun by then are dropped, unless they are harmless. */
 const LONGEST_WAIT_OF_STOP_MS = 250;
 
 /** @typedef {import("node-opcua").StatusCode} StatusCode */
@@ -19,10 +19,12 @@ const LONGEST_WAIT_OF_STOP_MS = 250;
 /** @typedef {{tag: Tag, value: WriteValue, at: number}} Item */
 /**
  * One request's items for one controller. `asked` is when it came, by performance.now().
- * @typedef {{items: Item[], asked: number, isDropped: boolean}} Part
+ * A request that has passed it has `dropped` its items, other than stops and perhaps setpoints.
+ * @typedef {{items: Item[], asked: number, dropped: {starts: boolean, setpoints: boolean}}} Part
  */
 /**
- * A session's parts for one controller that are not over, and when its last stop ended.
+ * A session's parts for one controller that are not over, and when the controller's latest stop was
+ * last found to be the session's own.
  * @typedef {{open: Map<Part, Promise<void>>, stoppedAt: number}} Queue
  */
 
@@ -51,11 +53,39 @@ function numberIn(literal) {
 }
 
 /**
+ * Each change between stops and other values costs a scan, so the stops amid a recipe are put
+ * together. Nothing gets behind a stop that it came before, and no tag's values change their order.
+ * @param {Item[]} items
+ */
+function withStopsTogether(items) {
+  const first = items.findIndex((item) => !isStop(item));
+  const end = items.map(isStop).lastIndexOf(true) + 1;
+  const amid = items.slice(first, end);
+  if (first < 0 || end <= first || new Set(amid.map(({ tag }) => tag)).size < amid.length)
+    return items;
+  const others = amid.filter((item) => !isStop(item));
+  return [...items.slice(0, first), ...others, ...amid.filter(isStop), ...items.slice(end)];
+}
+
+/**
  * Whether all of them have ended within the time that a stop may wait.
  * @param {Iterable<Promise<void>>} ahead
  */
 function endInTime(ahead) {
   return Promise.race([Promise.allSettled(ahead), sleep(LONGEST_WAIT_OF_STOP_MS, false)]);
+}
+
+/**
+ * Setpoints may follow a stop, but not a request that may set them anew or start with them.
+ * @param {Iterable<Part>} ahead
+ * @param {Item[]} items
+ */
+function pass(ahead, items) {
+  const onlyStops = items.every(isStop);
+  for (const { dropped } of ahead) {
+    dropped.starts = true;
+    dropped.setpoints ||= !onlyStops;
+  }
 }
 
 /** @type {WeakMap<object, {free: number, waiting: ((_?: unknown) => void)[]}>} By controller. */
@@ -114,13 +144,12 @@ export class Writer {
       [...parts].map(([controller, items]) => {
         const queue = this.queues.get(controller) || { open: new Map(), stoppedAt: 0 };
         this.queues.set(controller, queue);
-        const part = { items, asked, isDropped: false };
+        const part = { items, asked, dropped: { starts: false, setpoints: false } };
         const ahead = new Map(queue.open);
         const turn = listed.then(async (host) => {
           if (host === undefined) return;
           if (!items.some(isStop)) await Promise.allSettled(ahead.values());
-          else if (!(await endInTime(ahead.values())))
-            for (const earlier of ahead.keys()) earlier.isDropped = true;
+          else if (!(await endInTime(ahead.values()))) pass(ahead.keys(), items);
           await this.writePart(part, queue, host, terms, results);
         });
         queue.open.set(part, turn);
@@ -141,7 +170,7 @@ export class Writer {
     /** @type {Map<Tag, Promise<void>>} */
     const underWay = new Map();
     let followsStop = false;
-    for (const item of part.items) {
+    for (const item of withStopsTogether(part.items)) {
       const { tag, at } = item;
       const stops = isStop(item);
       // The controller refuses a start that races a stop, so the two are not sent side by side.
@@ -159,14 +188,16 @@ export class Writer {
       }
       const conclude = (/** @type {import("./write.js").Outcome} */ { status, body }) => {
         results[at] = status;
-        if (stops) queue.stoppedAt = performance.now();
+        if (stops && status === StatusCodes.Good && !body.other_stop)
+          queue.stoppedAt = performance.now();
         if (status === StatusCodes.Good)
           return this.noteConfirmed(tag.controller, body, write.host);
         // A client reads the tag to learn whether it was made.
         if (status === OUTCOME_UNKNOWN) this.noteConfirmed(tag.controller, {}, write.host);
         report("write", `${tag.controller.name}.${tag.name} got ${status.name}: ${body.message}`);
       };
-      const wanted = () => terms.wanted() && (stops || !part.isDropped);
+      const kind = tag.isSetpoint ? "setpoints" : "starts";
+      const wanted = () => terms.wanted() && (stops || !part.dropped[kind]);
       const write = new Write(this.feed.hosts, host, tag.controller.name, { ...terms, wanted });
       const leave = stops ? () => {} : await takeRoom(tag.controller);
       // One at a time, since a host passes on only a few calls for ids at once.

@@ -1,7 +1,7 @@
 // What a write reports after each run of answers, and what it sends meanwhile.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as turn } from "node:timers/promises";
+import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { AttributeIds, WriteValue } from "node-opcua";
 import { shapeOf } from "../src/values.js";
 import { Write } from "../src/write.js";
@@ -71,19 +71,20 @@ test("the sessions together keep few enough writes under way for their ids to la
 });
 
 /** A session whose writes of `Run` and `Go` end at once, and those of `Slow` never. */
-function sessionWith(made) {
+function sessionWith(made, answer = async () => ({ cycle: 1 })) {
   const controller = { name: "line" };
-  const tag = (name, stopValue) => [
+  const tag = (name, stopValue, isSetpoint) => [
     name,
-    { controller, name, writable: true, shape: shapeOf("BOOL"), stopValue },
+    { controller, name, writable: true, shape: shapeOf("BOOL"), stopValue, isSetpoint },
   ];
-  const tags = new Map([tag("Run", 0), tag("Go", 0), tag("Slow")]);
-  const call = async (_, { method, path, body, wanted }) => {
+  const tags = new Map([tag("Run", 0), tag("Go", 0), tag("Slow"), tag("Mode", undefined, true)]);
+  for (const name of "ABCD") tags.set(...tag(name, 0));
+  const call = async (_, { method, path, body, wanted, headers }) => {
     if (!wanted() || path.endsWith("Slow")) return { status: 503, body: {} };
     made.push(method === "PUT" ? `${path.split("/").pop()}=${body}` : "id");
     await turn();
     if (method === "PUT") made.push("done");
-    return { status: 200, body: { cycle: 1 } };
+    return { status: 200, body: await answer(headers) };
   };
   const writer = new Writer({
     hosts: { call },
@@ -117,4 +118,36 @@ test("a start gets its id only once the stop before it is made", async () => {
   const made = [];
   await sessionWith(made)(["Run", false], ["Go", true]);
   assert.deepEqual(made, ["id", "Run=FALSE", "done", "id", "Go=TRUE", "done"]);
+});
+
+test("a setpoint that a stop has passed is still made, unless more than stops came", async () => {
+  for (const [more, outcome] of [
+    [[], "Good"],
+    [[["Go", true]], "BadNoCommunication"],
+  ]) {
+    const write = sessionWith([]);
+    const all = [write(["Slow", true]), write(["Mode", true]), write(["Run", false], ...more)];
+    assert.deepEqual((await Promise.all(all))[1], [outcome]);
+  }
+});
+
+test("the stops amid a request go together, after the values that lie between them", async () => {
+  const made = [];
+  const values = [["Run", false], ...[..."ABCD"].map((name, at) => [name, at % 2 === 0])];
+  await sessionWith(made)(...values, ["Go", true]);
+  assert.equal(
+    made.filter((each) => each.includes("=")).join(" "),
+    "Run=FALSE A=TRUE C=TRUE B=FALSE D=FALSE Go=TRUE",
+  );
+});
+
+test("a start behind its own stop is dated by its arrival if another stop has come", async () => {
+  const waited = [];
+  const write = sessionWith([], async (headers) => {
+    if ("Vplc-Waited" in headers) waited.push(Number(headers["Vplc-Waited"]));
+    else await sleep(110);
+    return { cycle: 1, other_stop: true };
+  });
+  await Promise.all([write(["Run", false]), write(["Go", true])]);
+  assert.ok(waited[1] >= 100);
 });

@@ -299,6 +299,7 @@ Json describe(const Reply& reply) {
   if (reply.ticket) json["ticket"] = reply.ticket->time_since_epoch().count();
 
   if (reply.passed) json["passed"] = true;
+  if (reply.other_stop) json["other_stop"] = true;
   if (reply.stopped_for) json["stopped_for"] = reply.stopped_for->count();
   if (reply.marked_for) json["marked_for"] = reply.marked_for->count();
   return json;
@@ -326,6 +327,7 @@ Reply read_reply(const Json& json) {
   if (json.contains("ticket"))
     reply.ticket = Instant(Duration(json["ticket"].get<Duration::rep>()));
   reply.passed = json.value("passed", false);
+  reply.other_stop = json.value("other_stop", false);
   const auto take_age = [&](const char* key, std::optional<Duration>& age) {
     if (json.contains(key)) age = std::max(Duration(json[key].get<Duration::rep>()), Duration());
   };

@@ -111,6 +111,8 @@ Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> met
   const bool may_press = std::ranges::all_of(
       all, [](const Series& each) { return each.is_flag() || each.values.size() == 1; });
   Errand errand{.write = blank, .remainder = blank, .stops_alone = blank, .stops = true};
+  errand.only_sets = std::ranges::all_of(
+      all, [](const Series& each) { return each.tag->is_setpoint && !each.press(); });
   for (const Series& each : all) {
     each.add_to(errand.write, may_press);
     each.add_to(errand.remainder, false);
@@ -136,6 +138,7 @@ std::vector<Errand> errands_for(const stream::ExposedWrite& blank,
   Errand& first = errands.front();
   for (Errand& each : errands) {
     each.stops = stops;
+    each.only_sets &= errands.size() == 1;
     each.follows = &each != &first;
     // A start must not be made without the stop that follows it.
     each.write.needs_no_standby = each.remainder.needs_no_standby = stops || each.follows;

@@ -27,6 +27,8 @@ struct Errand {
   bool presses = false;
   /// Its whole command has stop values, and nothing else but releases of buttons.
   bool stops = false;
+  /// Its whole command has only tags with `stop_value = "none"`, and presses none of them.
+  bool only_sets = false;
   /// It is not the first of its command.
   bool follows = false;
   /// A tag of which some values are not made, or null.

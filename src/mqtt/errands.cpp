@@ -110,7 +110,7 @@ std::vector<Errands::Failure> Errands::take_failures() {
 
 void Errands::clear_way_for(Jobs::iterator stop, Queue& queue) {
   for (auto job = queue.jobs.begin(); job != stop;) {
-    if (job->errand.stops) {
+    if (job->errand.stops || job->errand.only_sets) {
       ++job;
     } else if (job->is_begun) {
       (job++)->begin_by = Instant::min();
@@ -161,9 +161,8 @@ void Errands::work(Queue& queue) {
       const Instant asked = std::max(job->taken_at, queue.stopped_at);
       const std::uint64_t before = cancellations_;
       lock.unlock();
-      made = perform(*job, asked, before);
+      made = perform(*job, queue, asked, before);
       lock.lock();
-      if (has_stop(job->errand)) queue.stopped_at = os::now();
     }
     go_on(queue, job, made);
     queue.jobs.erase(job);
@@ -195,12 +194,17 @@ void Errands::go_on(Queue& queue, Jobs::iterator last, Made made) {
       next->errand.presses && held_up != queue.jobs.end() ? held_up->begin_by : os::now() + kMaxAge;
 }
 
-Errands::Made Errands::perform(const Job& job, Instant asked, std::uint64_t before) {
+Errands::Made Errands::perform(const Job& job, Queue& queue, Instant asked, std::uint64_t before) {
   using enum client::Result;
   const Errand& errand = job.errand;
   const auto make = [&](stream::ExposedWrite write, const auto& begin_by) {
     write.asked = asked;
-    return attempt(write, begin_by, before);
+    client::Reply reply = attempt(write, begin_by, before);
+    if (has_stop(errand) && reply.done() && !reply.other_stop) {
+      const std::scoped_lock lock(mutex_);
+      queue.stopped_at = os::now();
+    }
+    return reply;
   };
   const auto may_be_made = [](const client::Reply& reply) {
     return reply.result == done || reply.result == unknown;

@@ -3,7 +3,7 @@
 //
 // A controller's commands are made one at a time, in order. A stop keeps its place for a moment.
 // Then it is sent beside the write that is under way, and what still waits ahead of it is dropped,
-// since any of that could undo it.
+// since any of that could undo it. Only declared setpoints go on waiting.
 #pragma once
 
 #include <condition_variable>
@@ -60,7 +60,8 @@ class Errands {
   struct Queue {
     /// Each stays until it is over.
     Jobs jobs;
-    /// When the last write with a stop value ended. What follows it was meant to.
+    /// When the controller's latest stop was last found to be one of these. What waits behind that
+    /// was meant to follow it.
     Instant stopped_at = Instant::min();
     /// How many of the `workers` have not ended.
     std::size_t serving = 0;
@@ -73,13 +74,13 @@ class Errands {
   void work(Queue& queue);
   /// The job to begin or to refuse now, or else the end, and then `until` is when to look again.
   Jobs::iterator next_job(Queue& queue, Instant& until);
-  /// Leaves only stops ahead of that one, besides the write that is under way.
+  /// Leaves only stops and setpoints ahead of that one, besides the write that is under way.
   void clear_way_for(Jobs::iterator stop, Queue& queue);
   /// Settles what becomes of the rest of the command that `last` belongs to.
   void go_on(Queue& queue, Jobs::iterator last, Made made);
   void drop_presses(Errand& errand, std::string cause);
   /// `before` is the count of cancellations when its turn came. Call these without the lock.
-  Made perform(const Job& job, Instant asked, std::uint64_t before);
+  Made perform(const Job& job, Queue& queue, Instant asked, std::uint64_t before);
   /// `begin_by` is called with the lock.
   client::Reply attempt(const stream::ExposedWrite& write, const std::function<Instant()>& begin_by,
                         std::uint64_t before);

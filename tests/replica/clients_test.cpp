@@ -40,6 +40,15 @@ class WaitingWrites : public testing::Test {
     clients_.apply_writes(image_, nullptr, {});
     clients_.joined({}, {});
   }
+  /// A write of so many Stop buttons, which has had its scan.
+  Write& press_stops(std::uint32_t first, std::uint32_t count) {
+    Write& request = write({8}, 0);
+    for (std::uint32_t at = first; at < first + count; ++at)
+      request.presses.push_back({.bit = 64 + at, .value = 1, .stops = 1});
+    scan();
+    clients_.secured(image_, {}, 2);
+    return request;
+  }
 
   Image image_{64};
   std::deque<Write> writes_;
@@ -95,6 +104,22 @@ TEST_F(WaitingWrites, AStopThatIsWrittenInACycleRefusesNoStartFromItsThirdTimeOn
   for (const bool is_news : {true, true, false, false}) EXPECT_EQ(marks(), is_news);
   image_.program()[8] = 1;
   EXPECT_TRUE(marks()) << "it has found the machine running";
+}
+
+TEST_F(WaitingWrites, StopPressesThatAreStillOwedTakeNoMoreRoomWhenTheyComeAgain) {
+  image_.set(image_.ledger().level, Level::k0_9);
+  press_stops(0, 20);
+  EXPECT_FALSE(press_stops(0, 21).outcome);
+  EXPECT_EQ(image_.ledger().presses.count, 21);
+  EXPECT_EQ(press_stops(0, PressList::kRoom + 1).outcome, Outcome::not_yet);
+}
+
+TEST_F(WaitingWrites, BeforeTheCommitNoStopPressIsOwedToARunningProgram) {
+  image_.set(image_.ledger().level, Level::k0_8);
+  press_stops(0, 1);
+  EXPECT_EQ(press_stops(0, 1).outcome, Outcome::not_yet);
+  EXPECT_FALSE(press_stops(1, 2).outcome);
+  EXPECT_EQ(press_stops(3, 1).outcome, Outcome::not_yet) << "the first line is full";
 }
 
 TEST_F(WaitingWrites, APanelsStopNeedsNoStandby) {

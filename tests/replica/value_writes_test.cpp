@@ -80,6 +80,20 @@ TEST_F(Values, NoneIsForgottenAndPanelsWithTheirOwnValuesRefuseNoOther) {
   }
 }
 
+TEST_F(Values, APanelThatConnectsAnewForEachStopOfItsCycleIsIdleFromTheThirdOn) {
+  std::uint32_t connection = 0;
+  const auto is_idle = [&](std::uint32_t address) {
+    Write stop(++connection, 0s);
+    stop.panel->address = address;
+    stop.intent.stop_values = {0};
+    const bool found = writes_.has_only_idle_stops(stop, image_, at(1s));
+    make(stop, 1s);
+    return found;
+  };
+  for (const bool wanted : {false, false, true, true}) EXPECT_EQ(is_idle(7), wanted);
+  EXPECT_FALSE(is_idle(8)) << "that is another panel's";
+}
+
 TEST_F(Values, AfterAChangeOfProgramTheLastWriteCountsForEveryValue) {
   make({1, 0s, 7}, 2s);
   make({0, 0s, kCount}, 4s);

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "api/expiry.hpp"
+#include "api/seat/controls.hpp"
 #include "api/seat/failures.hpp"
 #include "api/seat/former_hosts.hpp"
 #include "api/seat/off_couplers.hpp"
@@ -170,10 +171,13 @@ client::Reply start_or_resume(SeatVisit& visit) {
   if (visit.call().verb == client::Verb::resume && before.halts.need_operator())
     return before.halts.fault ? clear_fault(visit) : not_lost(visit);
   const Bytes prescan = before.halts.by_operator ? prescan_patches(visit.program()) : Bytes();
+  Bytes patches = prescan;
+  // A retained button keeps the value of a force that the restart has dropped.
+  if (before.halts.by_operator && before.unrun) release_buttons(visit, patches);
   // Even with nothing to do: an earlier attempt is not done until it is saved, and a later one
   // must be known for a repeat. But this one must not undo a stop that comes meanwhile.
   const client::Reply reply =
-      visit.change(prescan, before.halts.need_operator() ? RunCommand::start : RunCommand::none);
+      visit.change(patches, before.halts.need_operator() ? RunCommand::start : RunCommand::none);
   if (visit.repeated()) return saying(reply, describe_repeat(visit));
   if (before.lacks_inputs && before.silent_feeds != 0) {
     return saying(

@@ -136,7 +136,9 @@ client::Reply write_tags(SeatVisit& visit) {
   const auto request = visit.new_request(Kind::write);
   if (const std::optional<client::Reply> refusal = prepare_write(visit, *request)) return *refusal;
   client::Reply reply = visit.submit(request, [&] { return visit.perform(request); });
-  if (reply.done()) visit.await_seat([&] { return visit.shows_stop_of(*request); });
+  if (!reply.done()) return reply;
+  visit.await_seat([&] { return visit.shows_stop_of(*request); });
+  reply.other_stop = visit.shows_other_stop_than(*request);
   return reply;
 }
 

@@ -104,6 +104,10 @@ bool SeatVisit::shows_stop_of(const replica::Request& request) const {
   return seat.role != Role::primary || (seat.cycle >= request.scan.cycle && is_old);
 }
 
+bool SeatVisit::shows_other_stop_than(const replica::Request& request) const {
+  return request.intent.stops && backend_.seat(controller_.id).stop_mark != request.made_mark;
+}
+
 client::Reply SeatVisit::fetch(Region region, Bytes& memory, SameScan* scan) {
   if (seat_.role != Role::primary) return elsewhere(controller_, seat_);
   const auto request = new_request(Kind::read);

@@ -314,6 +314,7 @@ ByteView Clients::make(Request& request, Image& image, Instant now) {
     request.panel->idle = !presses_stop && wire::change_nothing(patches, image.program());
   wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
   obey(request, stops, image);
+  if (stops) request.made_mark = ledger.stop_mark;
   return patches;
 }
 

@@ -78,6 +78,18 @@ st::Views free_views(const Press& press, const PressList& list) {
   return views;
 }
 
+/// Whether one of the write's stops would have to wait for an earlier press. A successor of 0.8.0
+/// knows of no press that is owed, and would confirm it though it was never made.
+bool would_be_owed(const Request& request, const PressList& list) {
+  std::size_t others = 0;
+  for (const Press& press : list.all()) {
+    const auto is_it = [&](st::Button button) { return button.bit == press.button.bit; };
+    if (std::ranges::any_of(request.presses, is_it)) return true;
+    if (press.is_live_stop()) ++others;
+  }
+  return others != 0 && others + request.presses.size() > st::Presses::kMost;
+}
+
 /// Each view gets an entry of its own, so that it goes at its own pace.
 void hold_if_free(Press& press, PressList& list) {
   // Kept for the quick tasks' view of further stops.
@@ -141,7 +153,16 @@ void carry_presses(Image& image, const st::Program& from, const st::Program& to,
 
 bool has_room_for(const Request& request, const Ledger& ledger) {
   if (!presses_only_stops(request)) return ledger.presses.count == 0;
-  return ledger.presses.count + request.presses.size() <= PressList::kRoom;
+  if (ledger.level < Level::k0_9 && !ledger.halted() && would_be_owed(request, ledger.presses))
+    return false;
+  // A press that is still owed stands for the next of its button too.
+  const auto needs_entry = [&](st::Button button) {
+    return std::ranges::none_of(ledger.presses.all(), [&](const Press& press) {
+      return press.button.bit == button.bit && press.phase == Phase::owed && press.has_begun == 0;
+    });
+  };
+  return std::cmp_less_equal(std::ranges::count_if(request.presses, needs_entry),
+                             PressList::kRoom - ledger.presses.count);
 }
 
 void end_starts(Image& image) {

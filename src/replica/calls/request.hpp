@@ -223,6 +223,8 @@ class Request {
   bool began_run = false;
   /// Result of a `panel`'s write: it is refused since it may undo another connection's.
   bool missed_write = false;
+  /// Result of a write: the Ledger::stop_mark that this attempt has made, if any.
+  std::uint32_t made_mark = kNoStopMark;
   /// Result of a read: the time that the timers saw in that scan.
   Duration time{};
   /// Result: how many copies hold that scan.

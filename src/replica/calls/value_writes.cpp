@@ -23,6 +23,21 @@ void ValueWrites::History::note(std::uint32_t connection, bool changes, Instant 
   written = now;
 }
 
+void ValueWrites::History::note_stop(const Request& request, bool changes, Instant now) {
+  if (request.panel && request.panel->address != panel_address) {
+    panel_address = request.panel->address;
+    panel_stops = {};
+  }
+  (request.panel ? panel_stops : stops).note(changes, now);
+}
+
+bool ValueWrites::History::is_idle_stop(const Request& request, Instant now) const {
+  if (!request.panel) return stops.would_go_on(now);
+  // Its host counts for each connection, so several panels may write one value in a cycle.
+  return request.panel->idle ||
+         (request.panel->address == panel_address && panel_stops.would_go_on(now));
+}
+
 ValueWrites::ValueWrites(Instant until)
     : of_any_{.written = until, .written_by_other = until, .renewed = until} {}
 
@@ -64,12 +79,10 @@ void ValueWrites::note_refused(const PanelCommand& panel, Instant now) {
 
 bool ValueWrites::has_only_idle_stops(const Request& request, ByteView image, Instant now) const {
   if (values_ == nullptr || request.intent.stop_values.empty()) return false;
-  // Only a panel's own host sees all that its connection sends.
-  bool is_idle = !request.panel || request.panel->idle;
+  bool is_idle = true;
   for_each_written(*values_, request.bytes, [&](std::uint32_t index, const wire::Patch& part) {
     if (!is_stop_value(request, index)) return;
-    is_idle = is_idle && !changes(part, image) &&
-              (request.panel || histories_[index].stops.would_go_on(now));
+    is_idle = is_idle && !changes(part, image) && histories_[index].is_idle_stop(request, now);
   });
   return is_idle;
 }
@@ -88,11 +101,8 @@ void ValueWrites::note_made(const Request& request, ByteView image, Instant now)
     History& history = histories_[index];
     const bool is_change = changes(part, image);
     // A start that may be older than a stop is refused by stop_order.hpp.
-    if (is_stop_value(request, index)) {
-      if (!request.panel) history.stops.note(is_change, now);
-      return;
-    }
-    history.stops = {};
+    if (is_stop_value(request, index)) return history.note_stop(request, is_change, now);
+    history.stops = history.panel_stops = {};
     history.note(writer, is_change || !request.presses.empty(), now);
     of_any_.note(writer, true, now);
   });

@@ -44,8 +44,14 @@ class ValueWrites {
     WriteSeries series;
     /// Of its stop value, by clients other than panels.
     WriteSeries stops;
+    /// The same by the last panel that wrote it, which may connect anew for each write.
+    WriteSeries panel_stops;
+    std::uint32_t panel_address = 0;
 
     void note(std::uint32_t connection, bool changes, Instant now);
+    void note_stop(const Request& request, bool changes, Instant now);
+    /// Whether its stop value, if that is in place, would only go on with a series.
+    [[nodiscard]] bool is_idle_stop(const Request& request, Instant now) const;
   };
   struct Refusal {
     std::uint32_t connection = 0;

@@ -7,6 +7,7 @@ import select
 import struct
 
 from calls.test_order import OrderCase
+from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -135,6 +136,25 @@ class PressesTest(OrderCase):
         self.assertEqual(self.value("Start"), "FALSE")
         self.make("PUT", "retained", (self.folder / "saved").read_text())
         self.assertEqual(self.value("Start"), "FALSE")
+
+    def test_a_button_that_was_forced_is_off_at_the_start_after_a_restart(self):
+        up = self.up()
+        self.make("PUT", "forces/Start", "TRUE")
+        self.assertEqual(self.interrupt(up), 0)
+        self.start("up", self.plant)
+        self.wait_for_state("stopped")
+        self.run_vplc("start", self.plant, "line")
+        self.assertEqual(self.value("Start"), "FALSE")
+
+    def test_so_it_is_after_a_resume_that_starts(self):
+        up = self.up()
+        self.make("PUT", "forces/Start", "TRUE")
+        self.kill_up(up)
+        self.start("up", self.plant)
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "line", "--start")
+        with known_bug("forced-button-stays-on-after-a-restart", "stays on"):
+            self.assertEqual(self.value("Start"), "FALSE", "it stays on")
 
     def test_a_start_that_a_frozen_host_holds_does_not_follow_a_later_stop(self):
         self.up()

@@ -175,7 +175,7 @@ paths:
                     items:
                       type: object
                       required: [controller, tag, writable]
-                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}, stop_value: {type: integer}}
+                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}, stop_value: {type: integer}, setpoint: {type: boolean}}
         default: *failure
   /v1/changes:
     parameters:
@@ -665,6 +665,7 @@ components:
         clock: {type: integer, description: Used between hosts}
         ticket: {type: integer, description: Used between hosts}
         passed: {type: boolean, description: Used between hosts}
+        other_stop: {type: boolean, description: "Of a write with a stop value: the controller's latest stop may be another"}
         marked_for: {type: integer, description: Used between hosts}
         stopped_for: {type: integer, description: "With an id: the stop or fault that it may end is at least so many nanoseconds old"}
     Tag:

@@ -1,0 +1,9 @@
+# A Stop press is confirmed but never made, after a handover to a host of 0.8.0
+
+- **Ids.** presses 7
+- **State.** Fixed.
+- **Found by** a model tester of the new order of commands, on real processes. No release had it.
+- **How it showed.** One client pressed buttons in turn, while the primary changed between this release and 0.8.0 about 110 times. Of 251 confirmed Stop presses, 16 were seen by no task. With hosts of 0.8.0 alone, none was missed.
+- **Cause.** A stop that came while its button still rested was only in the list of presses, which 0.8.0 does not read. Its id was in the ring, so that release marked it as seen, and confirmed the repeat.
+- **Fix.** Before the commit, such a stop is turned away and repeated, as a start is. It reaches the tasks up to 250 ms later than it would have, and the other values of its write wait with it. A stop in a halt is still taken, and answered `unknown`.
+- **Tests.** `BeforeTheCommitNoStopPressIsOwedToARunningProgram`.
