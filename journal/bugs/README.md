@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 166
+## Open: 168
 
 ### Access
 
@@ -30,6 +30,7 @@
 - [A panel's older write once replaced a confirmed setpoint](older-write-replaced-a-setpoint.md)
 - [The Machines panel calls old values live](page-calls-old-pictures-live.md)
 - [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
+- [A start that waits behind its client's own stop follows another client's](queued-start-follows-another-clients-stop.md)
 - [Three odd values are marked good](reference-is-exposed-as-its-address.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 - [Four stated targets are missed](stated-targets-are-missed.md)
@@ -126,6 +127,7 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
+- [A retained button that was forced stays on after a restart](forced-button-stays-on-after-a-restart.md)
 - [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
@@ -206,7 +208,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 950
+## Closed: 963
 
 ### Access
 
@@ -238,6 +240,7 @@
 - [A safety program that is exported by itself runs](exported-safety-program-runs.md)
 - [Two kinds of GSDML parameter record were never written](gsdml-records-are-left-out.md)
 - [Healing counts a host that was never up among the three that it keeps](healing-counts-a-newcomer.md)
+- [Over a round trip of 12 ms or more, healing never sees a host return](healing-misses-a-distant-host.md)
 - [A stretch between `UID` and `UIE` faults if it begins near a slice's end](held-stretch-faults-now-and-then.md)
 - [An edit gives an edge, a feedback wire or a step another's state](hidden-state-goes-by-order.md)
 - [A host that has missed a growth takes a revoked token](host-that-missed-a-growth-takes-a-revoked-token.md)
@@ -247,6 +250,7 @@
 - [Writes with no token were logged as `operate.token`](kb33-panel-writes-logged-as-token.md)
 - [KB35: `vplc token trust`, or a lone host's old disk, revived a revoked token](kb35-trust-revives-a-token.md)
 - [KB36: `vplc rekey` could succeed while the old key still drove outputs](kb36-old-key-drives-outputs-after-rekey.md)
+- [Stop presses that are kept already are refused for lack of room](kept-stops-fill-the-list-twice.md)
 - [A key with very many dots ends `vplc check` with SIGSEGV](key-with-many-dots-crashes.md)
 - [The live view called a running machine safe](live-view-shows-a-past-stop.md)
 - [One lossy cable makes the sound hosts send five times their packets](lossy-cable-floods-sound-hosts.md)
@@ -354,17 +358,20 @@
 - [An OPC UA login waits for the slowest controller](opcua-login-waits-for-slowest.md)
 - [A look-up by browse paths stalled every OPC UA client](opcua-paths-stall-all-clients.md)
 - [An OPC UA read denied a write whose outcome was unknown](opcua-read-denies-an-unknown-write.md)
+- [An OPC UA request with stops among its values takes a scan for each](opcua-recipe-with-zeros-takes-seconds.md)
 - [A small delay of an OPC UA request excused a long one](opcua-small-delay-excuses-a-long-one.md)
 - [An OPC UA session's stop waits behind its earlier press](opcua-stop-waits-behind-a-press.md)
 - [OPC UA tags stayed Bad after one slow line](opcua-tags-stay-bad.md)
 - [A frozen OPC UA instance made a write after its timeout](opcua-write-outlives-a-freeze.md)
 - [Subscriptions with no session locked other OPC UA clients out](orphaned-subscriptions-lock-others-out.md)
+- [A Stop press is confirmed but never made, after a handover to a host of 0.8.0](owed-stop-is-lost-in-a-handover-to-0.8.0.md)
 - [A panel could not stop a machine that had no standby](panel-cannot-stop-degraded-machine.md)
 - [A panel did not see its own write on a second connection](panel-misses-own-write.md)
 - [A panel's delayed setpoint can overwrite a later one](panel-setpoint-is-delayed.md)
 - [A panel's delayed start undid a stop from another address](panel-start-after-another-stop.md)
 - [A panel's stop was lost beside a bad setpoint](panel-stop-is-lost-beside-bad-value.md)
 - [A panel that polls with no pause is refused once after each other panel's write](panel-that-never-pauses-is-refused.md)
+- [A panel that connects anew for each write of its cycle refuses others' starts](panel-that-reconnects-refuses-all-starts.md)
 - [A panel's cyclic write starved queued writes](panel-write-starves-queued-writes.md)
 - [A panel's late write undoes a later write of another client](panels-late-write-undoes-another-protocols.md)
 - [Panels that write only their own values get exception 6](panels-with-own-values-are-refused.md)
@@ -394,6 +401,7 @@
 - [Writes to slow controllers kept out an MQTT stop](slow-controllers-fill-the-share.md)
 - [A reader's slow subscriptions held up a stop](slow-lists-hold-up-a-stop.md)
 - [A slow task missed MQTT pulses](slow-task-misses-mqtt-pulse.md)
+- [A stop drops the setpoints that wait ahead of it](stop-drops-the-setpoints-ahead-of-it.md)
 - [A Stop press is refused, or expires behind an earlier one](stop-press-is-refused-or-expires.md)
 - [Streams end a limited host](streams-end-a-limited-host.md)
 - [A host serves fewer large streams than was promised](streams-share-too-little-room.md)
@@ -598,6 +606,7 @@
 - [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
+- [Over a round trip of 56 ms, a new seat does not become a member](seat-never-joins-over-a-long-round-trip.md)
 - [A host with no seat serves an outdated Modbus map](seatless-host-serves-old-map.md)
 - [What a new instance's `FB_init` writes by `MEMCPY` is undone, unasked](set-up-by-memcpy-is-undone.md)
 - [A `setup` register drove an output of a stopped machine](setup-drives-an-output.md)
@@ -785,6 +794,7 @@
 - [An address in a block's integer input leads to another variable](address-in-a-blocks-input.md)
 - [An enumeration hid a variable](an-enumeration-hid-a-variable.md)
 - [An unwired Logix input keeps its saved value](an-unwired-logix-input-keeps-its-saved-value.md)
+- [An encoder that the program declares absolute forgets its wraps](assigned-absolute-encoder-forgets-its-wraps.md)
 - [One reference to a constant keeps its whole array's references out of the backup](backup-leaves-out-sound-references.md)
 - [A block with a method can assign its VAR_IN_OUT CONSTANT](block-assigns-its-constant-in-out.md)
 - [An instance inherits the state of an unrelated block](blocks-are-related-by-name.md)
@@ -792,6 +802,7 @@
 - [A longer string, or a restore, loses the bytes after a string's zero](bytes-after-a-zero-are-lost.md)
 - [A deploy takes hundreds of megabytes for a small array](carry-plans-each-element.md)
 - [A CFC that runs by its wires is run by its list](cfc-by-its-wires-runs-by-its-list.md)
+- [The slave of a slave stops before a limit that it would keep](chained-slave-stops-before-its-limit.md)
 - [A closed seat blocks an unattended restart](closed-seat-blocks-restart.md)
 - [CODESYS's RTC never starts](codesyss-rtc-never-starts.md)
 - [A carry converts a value that should keep its bits](conversion-of-an-unchanged-value.md)
@@ -876,6 +887,7 @@
 - [Some text of OpenPLC 3 is refused](some-text-of-openplc-3-is-refused.md)
 - [A start drops a retained chart's active step, and the batch never ends](start-drops-an-active-step.md)
 - [A start narrows a negative count unasked, unless it is an array's first](start-narrows-a-later-counter.md)
+- [A step cannot have a stand-in's variable as its action](step-cannot-name-a-stand-ins-variable.md)
 - [A stopped controller cannot drop a chart whose action is on](stopped-chart-keeps-its-action.md)
 - [A Logix tag named `True` cannot be restored](tag-named-true.md)
 - [The warning of an unwired input can be dropped](the-warning-of-an-unwired-input-can-be-dropped.md)
@@ -1008,6 +1020,7 @@
 - [A restore that is on one disk only does not say so](restore-on-one-disk-is-silent.md)
 - [Amid an upgrade, a resume waited for a host that was up](resume-amid-upgrade.md)
 - [A resume after a new period blamed every sound disk](resume-blames-sound-disks.md)
+- [After a restart, a resume denies what a fault routine wrote](resume-denies-a-fault-routines-writes.md)
 - [A resume starts a stopped machine](resume-ends-a-stop.md)
 - [A resume that failed for full disks gave another reason](resume-hides-full-disks.md)
 - [The id of a lost controller's resume had no anchor](resume-id-has-no-anchor.md)
@@ -1057,6 +1070,7 @@
 - [`vplc status` took over a second, and showed a slow host as down](kb32-slow-status.md)
 - [A kept capture could lack its event, or be counted for each host](kept-capture-is-miscounted.md)
 - [`latch` drops the edges of a short halt](latch-drops-edges-of-a-short-halt.md)
+- [A host on a lossy link fetches one page of the history for ever](lossy-host-fetches-the-history-for-ever.md)
 - [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
 - [The metrics lacked a cut-off host, and kept the lock of a removed coupler](metrics-differ-from-status.md)
 - [The edge node flapped for ever, with no lasting alarm](n102-edge-node-flaps.md)
@@ -1177,6 +1191,7 @@
 - [A stop of all hosts during a move may not end a run cleanly](stop-during-a-move-may-not-end.md)
 - [A stop does not reach couplers while the program waits for a standby](stop-in-a-wait-for-a-standby.md)
 - [A controller that could never go on stayed `unknown`](stuck-copy-is-unknown-for-good.md)
+- [A takeover during a coupler's silence stops and unhomes its axis](takeover-in-a-silence-unhomes-an-axis.md)
 - [A takeover stops an encoder's slave](takeover-stops-an-encoders-slave.md)
 - [In a short wait for a standby, timers stand still while their outputs stay on](timers-stand-while-outputs-are-held.md)
 - [One trip was counted in every halted scan](trip-counts-in-every-halted-scan.md)
