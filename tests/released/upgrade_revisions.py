@@ -66,6 +66,25 @@ class OldCommands(CommittedCase):
         self.run_vplc("deploy", self.plant, "--rollback")
         self.expect(starts=3, edition=2)
 
+    def test_a_pull_neither_takes_their_edit_nor_takes_it_away(self):
+        self.deploy(3)
+        self.end(*HOSTS, "field")
+        desk = self.folder / "desk"
+        shutil.copytree(self.folder / "keys", desk / "keys")
+        for name in ("plant.toml", ".plant.toml.base", "line.st"):
+            shutil.copy(self.folder / name, desk)
+        running = (desk / "line.st").read_text()
+        edited = running.replace("INT := 3;", "INT := 4;")
+        (desk / "line.st").write_text(edited)
+        with with_release():
+            self.wait_for(lambda: self.try_vplc("deploy", desk / "plant.toml", "--stopped")
+                          .returncode != 1, "the deploy")
+        self.run_vplc("pull", self.plant)
+        self.assertEqual((self.folder / "line.st").read_text(), running)
+        self.deploy_stopped()
+        self.run_vplc("pull", desk / "plant.toml")
+        self.assertEqual((desk / "line.st").read_text(), edited)
+
 
 class Recoveries(CommittedCase):
     def test_signing_and_lost_revisions_keep_the_rules(self):

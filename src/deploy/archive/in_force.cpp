@@ -31,4 +31,11 @@ std::uint64_t number_in_force(const Archive& archive, const Revision& revision,
   return is_lowered ? known.number : revision.number;
 }
 
+Revision in_force_at(const Archive& archive, std::uint64_t number, bool* is_lowered) {
+  Revision revision = archive.get(number);
+  const std::uint64_t in_force = number_in_force(archive, revision);
+  if (is_lowered != nullptr) *is_lowered = in_force != number;
+  return in_force == number ? revision : in_place_of(revision, archive.get(in_force), in_force);
+}
+
 }  // namespace vplc::deploy

@@ -11,4 +11,7 @@ namespace vplc::deploy {
 std::uint64_t number_in_force(const Archive& archive, const Revision& revision,
                               const Revision& known = {});
 
+/// That revision, or what the hosts run in its place if it lowers the level.
+Revision in_force_at(const Archive& archive, std::uint64_t number, bool* is_lowered = nullptr);
+
 }  // namespace vplc::deploy

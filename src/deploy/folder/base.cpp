@@ -10,6 +10,7 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "deploy/folder/merge.hpp"
 #include "deploy/revision/ancestry.hpp"
 
 namespace vplc::deploy {
@@ -84,6 +85,11 @@ std::map<std::string, std::vector<Text>> later_texts(const std::set<std::string>
   return texts;
 }
 
+bool lacks_change(const Text& base, const Text& changed, const Text& own) {
+  return base.content && changed.content && own.content &&
+         certainly_lacks(*base.content, *changed.content, *own.content);
+}
+
 /// A later change that has reached the folder, as by git, is no edit of its own, and moves that
 /// file's base. Otherwise it would come back after a rollback. If the file may or may not have a
 /// change that was since taken back, its base is unknown. Returns whether any base has moved.
@@ -99,7 +105,7 @@ bool take_in_later_changes(Base& base, const Snapshot& own, const Past& past) {
     bool is_in_doubt = false;
     for (const Text& text : texts) {
       const std::optional<Text> both = merge(base[path], text, own[path]);
-      is_in_doubt = is_in_doubt || !both;
+      is_in_doubt = is_in_doubt || !(both || lacks_change(base[path], text, own[path]));
       if (both != own[path] || text == base[path]) continue;
       base.files[path] = text;
       has_moved = has_moved || text.exists();
@@ -147,6 +153,19 @@ bool is_of_this_plant(const Base& base, const Past& past) {
   return std::ranges::count(past.newest().ancestors, base.identity) > 0;
 }
 
+/// A pull that left some files to the user did not move the base. Each of the others is based on
+/// what it showed, for as long as that file is as the pull left it.
+void take_in_settled_files(Base& base, const Snapshot& own, const Past& past) {
+  const std::optional<Base> settled = read_note(in_cache(past.local(), "settled"));
+  if (!settled || settled->number <= base.number || !is_of_this_plant(*settled, past)) return;
+  const std::optional<Revision> stored = past.revision(settled->number);
+  if (!stored) return;
+  const Snapshot shown = past.snapshot(*stored);
+  for (const auto& [path, text] : settled->files) {
+    if (own[path] == text) base.files[path] = shown[path];
+  }
+}
+
 void write_note(const fs::path& file, const Base& base) {
   std::ostringstream lines;
   const auto add = [&](std::string_view kind, const Snapshot& snapshot) {
@@ -187,6 +206,7 @@ Base base_of(const Past& past, const Snapshot& own) {
   }
   if (base && is_of_this_plant(*base, past)) {
     take_in_later_changes(*base, own, past);
+    take_in_settled_files(*base, own, past);
     return std::move(*base);
   }
   // A pull that was left unsettled has brought newer files than the folder is based on.
@@ -226,6 +246,7 @@ void note_base(const plant::Plant& local, const std::optional<Base>& base) {
   write_note(note_to_write(local), *base);
   fs::remove(in_cache(local, "attempt"));
   fs::remove(in_cache(local, "shown"));
+  fs::remove(in_cache(local, "settled"));
 }
 
 void note_first_base(const plant::Plant& local, const plant::Plant& running,
@@ -239,8 +260,12 @@ void note_attempt(const plant::Plant& local, const Base& base) {
   write_note(in_cache(local, "attempt"), base);
 }
 
-void note_shown(const plant::Plant& local, const Snapshot& running) {
-  write_note(in_cache(local, "shown"), Base{running});
+void note_shown(const plant::Plant& local, const Snapshot& running,
+                std::map<std::string, Text> settled) {
+  Base note{running};
+  write_note(in_cache(local, "shown"), note);
+  note.files = std::move(settled);
+  write_note(in_cache(local, "settled"), note);
 }
 
 std::optional<Base> last_shown(const Past& past) {

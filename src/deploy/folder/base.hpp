@@ -41,7 +41,9 @@ void note_base(const plant::Plant& local, const std::optional<Base>& base);
 /// up with these files, it is the base.
 void note_attempt(const plant::Plant& local, const Base& base);
 /// For a pull that leaves files to the user, who settles them against that revision and no later.
-void note_shown(const plant::Plant& local, const Snapshot& running);
+/// `settled` has the other files, as the pull has left them.
+void note_shown(const plant::Plant& local, const Snapshot& running,
+                std::map<std::string, Text> settled);
 std::optional<Base> last_shown(const Past& past);
 /// The folder that records what the hosts started with counts as based on that, whatever it has
 /// edited since. Any other must show it. Never throws.

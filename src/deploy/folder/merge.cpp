@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 #include <span>
 
@@ -92,6 +93,26 @@ std::optional<std::string> merge(std::string_view base, std::string_view theirs,
     text += joined(our == old ? their : our, end);
   }
   return text;
+}
+
+bool certainly_lacks(std::string_view base, std::string_view theirs, std::string_view ours) {
+  // How many more there are of each line than in the base.
+  struct Gains {
+    int theirs = 0;
+    int ours = 0;
+  };
+  std::map<std::string_view, Gains> gains;
+  for (const std::string_view line : bare_lines(theirs)) ++gains[line].theirs;
+  for (const std::string_view line : bare_lines(ours)) ++gains[line].ours;
+  for (const std::string_view line : bare_lines(base)) {
+    --gains[line].theirs;
+    --gains[line].ours;
+  }
+  const auto is_taken = [](const auto& each) { return each.second.theirs < 0; };
+  const auto is_changed_by_both = [](const auto& each) {
+    return each.second.theirs != 0 && each.second.ours != 0;
+  };
+  return std::ranges::any_of(gains, is_taken) && std::ranges::none_of(gains, is_changed_by_both);
 }
 
 }  // namespace vplc::deploy

@@ -17,4 +17,8 @@ std::string digest_of_lines(std::string_view text);
 std::optional<std::string> merge(std::string_view base, std::string_view theirs,
                                  std::string_view ours);
 
+/// Whether `ours` has all the lines that `theirs` took from `base`, and none that it brought. That
+/// is not certain of a change that took none, since `ours` may have edited what it brought.
+bool certainly_lacks(std::string_view base, std::string_view theirs, std::string_view ours);
+
 }  // namespace vplc::deploy

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "deploy/agent/own_description.hpp"
+#include "deploy/archive/in_force.hpp"
 #include "deploy/folder/merge.hpp"
 #include "deploy/folder/news.hpp"
 #include "deploy/folder/own_keys.hpp"
@@ -29,6 +30,17 @@ constexpr const char* kRunning = ".running";
 bool lies_in(const fs::path& path, const fs::path& folder) {
   const fs::path relative = path.lexically_relative(folder);
   return !relative.empty() && *relative.begin() != "..";
+}
+
+bool lies_in_any(const fs::path& path, const std::set<std::string>& entries) {
+  return std::ranges::any_of(entries, [&](const auto& entry) { return lies_in(path, entry); });
+}
+
+/// None if the folder cannot be read as a program.
+std::vector<fs::path> files_in(const fs::path& folder, Level rules) try {
+  return st::expand_folders({folder}, rules);
+} catch (const InputError&) {
+  return {};
 }
 
 std::set<std::string> paths_of_entries(const plant::Plant& plant) {
@@ -129,14 +141,12 @@ class Folder {
 
   /// A revision must not choose any other place on this machine to write to.
   [[nodiscard]] bool may_write(const std::string& path) const {
-    return !within_plant(local_, file_at(path)).empty() ||
-           std::ranges::any_of(entries_, [&](const auto& entry) { return lies_in(path, entry); });
+    return !within_plant(local_, file_at(path)).empty() || lies_in_any(path, entries_);
   }
 
   /// The description names it, or a folder for it.
   [[nodiscard]] bool names(const std::string& path) const {
-    return is_description(path) || vendors_files_.contains(path) ||
-           std::ranges::any_of(entries_, [&](const auto& entry) { return lies_in(path, entry); });
+    return is_description(path) || vendors_files_.contains(path) || lies_in_any(path, entries_);
   }
 
   /// The description names it, or a folder for it, and that is not there.
@@ -212,6 +222,7 @@ class Pull {
     base_ = base_of(past, folder_.own());
     for (const auto& [path, text] : base_.files) folder_.read(path);
     maybe_renamed_ = maybe_renamed(base_, running_, folder_.own());
+    look_at_former_folders();
     if (!base_.is_lost) return;
     throw std::runtime_error(fmt::format(
         "nothing was changed: this folder is based on revision {} of {}, which the plant's "
@@ -223,6 +234,7 @@ class Pull {
     for (const auto& [path, text] : running_.files) steps_.try_emplace(path);
     for (const auto& [path, text] : base_.files) steps_.try_emplace(path);
     for (const auto& [path, text] : base_.withdrawn.files) steps_.try_emplace(path);
+    for (const std::string& path : left_behind_) steps_.try_emplace(path);
     for (auto& [path, step] : steps_) step = step_for(path, folder_.read(path));
     const std::optional<Base> shown = last_shown(past_);
     for (const std::string& name : kept) {
@@ -261,11 +273,40 @@ class Pull {
     }
     if (dry_run) return unsettled;
     unsettled.empty() ? note_base(folder_.local(), Base{running_})
-                      : note_shown(folder_.local(), running_);
+                      : note_shown(folder_.local(), running_, settled_files());
     return unsettled;
   }
 
  private:
+  /// The files that have both an edit and all that runs.
+  [[nodiscard]] std::map<std::string, Text> settled_files() const {
+    std::map<std::string, Text> files;
+    for (const auto& [path, step] : steps_) {
+      if (step.kind == Step::merged) files[path] = Text::of(step.text);
+      if (const Text& own = folder_.own()[path];
+          step.kind == Step::none && own.exists() && running_[path].exists())
+        files[path] = own;
+    }
+    return files;
+  }
+
+  /// Notes the program folders of the base, and the files that were added here to those which the
+  /// plant no longer has.
+  void look_at_former_folders() {
+    const std::optional<Revision> stored = past_.revision(base_.number);
+    if (!stored || base_.is_guessed) return;
+    former_entries_ = paths_of_entries(plant_of(*stored, folder_.local(), plant::every_controller));
+    for (const std::string& entry : former_entries_) {
+      const fs::path place = folder_.file_at(entry);
+      if (lies_in_any(entry, entries_) || !is_directory(place) || is_vacant(place)) continue;
+      for (const fs::path& file : files_in(place, stored->rules)) {
+        const std::string path = path_in(folder_.local(), file);
+        if (!base_[path].exists() && !running_[path].exists() && !lies_in_any(path, entries_))
+          left_behind_.insert(path);
+      }
+    }
+  }
+
   [[nodiscard]] fs::path copy_of(const std::string& path) const {
     const std::string name = folder_.may_write(path) ? path : fs::path(path).filename().native();
     return folder_.file_at(name) += kRunning;
@@ -291,6 +332,8 @@ class Pull {
     if (is_dropped_here)
       return has_news ? left(path, "you have deleted or renamed it, or no longer use it") : Step{};
     if (own == running) return {};
+    if (has_news && !own.exists() && !folder_.names(path) && is_in_former_folder(path))
+      return left(path, "you have renamed its folder, or no longer use it");
     if (is_excerpt(running) && own.content && !is_excerpt(own))
       return has_news ? step_for_whole_file(path, *own.content) : Step{};
     const bool is_replaceable = !own.content || is_excerpt(own) || is_unedited(path, own);
@@ -307,6 +350,13 @@ class Pull {
     return both && both->content
                ? Step{Step::merged, std::move(*both->content)}
                : left(path, "you have edited the same lines, or some that may belong with them");
+  }
+
+  /// Both the base and the plant name its folder.
+  [[nodiscard]] bool is_in_former_folder(const std::string& path) const {
+    return std::ranges::any_of(former_entries_, [&](const std::string& entry) {
+      return entry != path && entries_.contains(entry) && lies_in(path, entry);
+    });
   }
 
   /// An excerpt must never replace the vendor's whole file, which may give just that excerpt.
@@ -332,6 +382,9 @@ class Pull {
   }
 
   [[nodiscard]] Step step_for_removed(const std::string& path, const Text& own) const {
+    if (left_behind_.contains(path))
+      return {Step::unsettled,
+              "you have added it, and its folder was renamed or is no longer used"};
     if (maybe_renamed_.contains(path) && !folder_.misses(path))
       return {Step::unsettled,
               "it is gone on both sides, and one of them may have it under another name"};
@@ -344,9 +397,7 @@ class Pull {
       return {Step::unsettled, "it was deleted or renamed, and you have edited it"};
     }
     // It must go only where a program's folder would bring it back.
-    const auto has_it = [&](const std::string& entry) { return lies_in(path, entry); };
-    return {std::ranges::any_of(entries_, has_it) && folder_.may_write(path) ? Step::deleted
-                                                                             : Step::none};
+    return {lies_in_any(path, entries_) && folder_.may_write(path) ? Step::deleted : Step::none};
   }
 
   void drop_outdated_copies() const {
@@ -382,6 +433,9 @@ class Pull {
   const std::set<std::string> entries_;
   Base base_;
   std::set<std::string> maybe_renamed_;
+  /// Those of the base's description.
+  std::set<std::string> former_entries_;
+  std::set<std::string> left_behind_;
   std::map<std::string, Step> steps_;
 };
 
@@ -390,7 +444,7 @@ class Pull {
 void pull(const PullOptions& options) {
   Folder folder(options.plant_file);
   const std::unique_ptr<Archive> archive = archive_of(folder.local());
-  const Revision newest = archive->get(archive->newest());
+  const Revision newest = in_force_at(*archive, archive->newest());
   if (newest.description.empty()) {
     throw std::runtime_error(fmt::format(
         "there is nothing to pull, since {} has no revision with a description. The first `vplc "

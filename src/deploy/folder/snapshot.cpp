@@ -1,5 +1,6 @@
 #include "deploy/folder/snapshot.hpp"
 
+#include "deploy/archive/in_force.hpp"
 #include "deploy/folder/merge.hpp"
 #include "deploy/folder/own_keys.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -66,6 +67,11 @@ std::set<std::string> differences(const Snapshot& one, const Snapshot& other) {
 std::optional<Revision> Past::revision(std::uint64_t number) const try {
   if (number == 0 || number > newest_.number) return std::nullopt;
   Revision revision = number == newest_.number ? newest_ : archive_.get(number);
+  if (revision.level < newest_.level && number > last_before_commit_) {
+    bool is_lowered = false;
+    revision = in_force_at(archive_, number, &is_lowered);
+    if (!is_lowered) last_before_commit_ = number;
+  }
   if (revision.description.empty()) return std::nullopt;
   return revision;
 } catch (const ArchiveDown&) {

@@ -50,7 +50,7 @@ class Past {
 
   [[nodiscard]] const plant::Plant& local() const { return local_; }
   [[nodiscard]] const Revision& newest() const { return newest_; }
-  /// Nothing if it has been deleted, or cannot be used.
+  /// Nothing if it has been deleted, or cannot be used. See `in_force_at`.
   [[nodiscard]] std::optional<Revision> revision(std::uint64_t number) const;
   [[nodiscard]] Snapshot snapshot(const Revision& revision) const;
   /// Shows the revisions from the newest back, until `visit` returns false. It ends after the
@@ -64,6 +64,8 @@ class Past {
   /// The last that was read, since few revisions change it.
   mutable std::string description_;
   mutable plant::Plant plant_;
+  /// The highest that was seen to have an earlier level by right. None below it needs that check.
+  mutable std::uint64_t last_before_commit_ = 0;
 };
 
 }  // namespace vplc::deploy

@@ -62,14 +62,6 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
   return std::move(files.revision);
 }
 
-/// That revision, or what the hosts run in its place if it lowers the level.
-Revision in_force_at(const Archive& archive, std::uint64_t number, bool* is_lowered = nullptr) {
-  Revision revision = archive.get(number);
-  const std::uint64_t in_force = number_in_force(archive, revision);
-  if (is_lowered != nullptr) *is_lowered = in_force != number;
-  return in_force == number ? revision : in_place_of(revision, archive.get(in_force), in_force);
-}
-
 /// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
 /// else the one before the last change.
 std::uint64_t goal_of_rollback(const Past& past, const Archive& archive, const Options& options) {

@@ -56,6 +56,47 @@ class ConflictTest(BothBasedCase):
         self.assert_refused(self.ben, "tank/old.st: revision 2")
         self.assertIn("under another name", self.pull(self.ben, status=1))
 
+    def rename_tank(self, folder):
+        (folder / "tank").rename(folder / "vat")
+        self.edit(folder / "plant.toml", 'program = "tank"', 'program = "vat"')
+
+    def test_a_folders_rename_drops_no_file_that_a_colleague_has_added(self):
+        self.put(self.anna / "tank/new.st", BLOCK.format("New"))
+        self.deploy(self.anna)
+        self.rename_tank(self.ben)
+        self.assertIn("renamed its folder", self.pull(self.ben, status=1))
+        self.assert_refused(self.ben, "tank/new.st: revision 2")
+        shutil.copy(self.ben / "tank/new.st.running", self.ben / "vat/new.st")
+        self.pull(self.ben, "--keep", "tank/new.st")
+        self.deploy(self.ben)
+
+    def test_a_colleagues_rename_of_a_folder_leaves_no_new_file_behind(self):
+        self.rename_tank(self.anna)
+        self.deploy(self.anna)
+        self.put(self.ben / "tank/new.st", BLOCK.format("New"))
+        for _ in range(2):
+            self.assertIn("tank/new.st: you have added it", self.pull(self.ben, status=1))
+        (self.ben / "tank/new.st").rename(self.ben / "vat/new.st")
+        self.pull(self.ben)
+
+    def test_a_file_that_a_pull_has_merged_is_no_conflict_in_the_next(self):
+        self.edit(self.anna / "tank/main.st", "Limit := 101;\n", "")
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        self.edit(self.ben / "tank/main.st", "7", "8")
+        self.edit(self.ben / "cap.st", "101", "60")
+        self.assertIn("Merged tank/main.st", self.pull(self.ben, status=1))
+        self.pull(self.ben, "--keep", "cap.st")
+        self.assertEqual((self.ben / "tank/main.st").read_text(),
+                         PROGRAM.replace("Limit := 101;\n", "").replace("7", "8"))
+
+    def test_a_change_that_was_rolled_back_refuses_no_edit_beside_it(self):
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        self.deploy(self.anna, "--rollback")
+        self.edit(self.ben / "cap.st", "Between", "Edited")
+        self.deploy(self.ben)
+
     def test_a_line_that_may_have_come_by_git_does_not_outlive_its_rollback(self):
         self.edit(self.anna / "cap.st", "101", "50")
         self.deploy(self.anna)
