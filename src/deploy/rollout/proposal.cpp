@@ -80,12 +80,14 @@ std::uint64_t goal_of_rollback(const Past& past, const Archive& archive, const O
   if (undo && goal == 0)
     throw std::runtime_error("the last deploy was no rollback, so there is none to undo");
   const Revision last = last_change(newest, [&](std::uint64_t number) {
-    if (!archive.has(number)) {
+    // After revisions were put back, a stop may have taken the number of one that is lost.
+    Revision earlier = archive.has(number) ? in_force_at(archive, number) : Revision();
+    if (earlier.number == 0 || is_of_another_line(newest, earlier)) {
       throw std::runtime_error(fmt::format(
           "a rollback needs revision {}, which has been deleted. Deploy the older files instead",
           number));
     }
-    return in_force_at(archive, number);
+    return earlier;
   });
   if (is_midway(newest, last)) return last.number;
   if (last.number > 1) {

@@ -152,8 +152,25 @@ class ConsentTest(test_lost_lines.VersionCase):
         self.assertIsNone(self.status()["controllers"]["steady"]["primary"])
 
 
+class GapTest(test_lost_lines.VersionCase):
+    def test_a_rollback_does_not_go_to_a_stop_that_has_a_lost_revisions_number(self):
+        self.edit(1)
+        self.start_apart()
+        self.wait_until_whole()
+        for version in range(2, 5):
+            self.edit(version)
+            self.deploy()
+        self.stop_plant()
+        for number in (3, 4):
+            (self.folder / f"revisions/{number}.json").unlink()
+        self.assertIn("is to begin stopped", self.try_vplc("stop", self.plant, "steady").stderr)
+        self.assertIn("This goes on from revision 4", self.deploy("--stopped"))
+        self.assertIn("needs revision 3", self.deploy("--stopped", "--rollback", status=1))
+
+
 class OldFolderTest(test_lost_lines.VersionCase):
-    def test_an_old_data_folder_catches_up_after_lost_revisions(self):
+    def lose_revisions(self):
+        """Returns a's folder of revisions, and a copy of it from before the last deploy."""
         self.deploy("--stopped")
         self.start_apart()
         self.wait_until_whole()
@@ -169,6 +186,19 @@ class OldFolderTest(test_lost_lines.VersionCase):
         self.stop_hosts()
         for folder in (copies, self.folder / "revisions"):
             shutil.rmtree(folder)
+        return copies, old
+
+    def test_it_needs_no_consent_if_the_deploy_has_found_a_copy(self):
+        copies, old = self.lose_revisions()
+        self.deploy("--stopped")
+        old.rename(copies)
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.wait_for((copies / f"{self.revisions()[-1]['number']}.json").exists, "a to catch up")
+        self.wait_for(lambda: not any(map(self.alarms, self.hosts)), "no alarm")
+
+    def test_an_old_data_folder_catches_up_after_lost_revisions(self):
+        copies, old = self.lose_revisions()
         self.deploy_with_no_copy()
         old.rename(copies)
         for name in "bd":  # They check the new line against a later revision than a has.
