@@ -869,3 +869,18 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | The random test of orders allows two slaves twice and four times the step that it first did | Weaker than its first version, which no release had. The bound follows from the firmest ramp and the two ratios, so it stays |
 | `ACopyMayNotLeaveAStatedMember` became `ACopyFindsStatedMembersAsTheirAddressesLie` | As strict. The copy that is no longer refused has its value checked, and a gap is still refused |
 | A tester's script gives `--accept-loss` to a deploy that takes a drive from its axis | As strict. Only its set-up differs |
+
+### Levels, revisions and pulls
+
+| Change | Verdict |
+|---|---|
+| The upgrade's cases, `level_test.cpp` and the log's format go up by one | As strict |
+| `NewDemands` gave way to `OldField` | As strict for 0.8 to 0.9, which has no new key. Weaker for the warning about a field of 0.7.0, whose code stays and now has no test |
+| A change that came by git is edited further off, and `AChangeThatCameByGitMayHaveAnEditBesideIt` is gone | Weaker on purpose: that case is now refused, and the changelog says so |
+| The random test of merges no longer demands that a merge has the other side's changes | Weaker, and it was not listed. It hid that [a pull refused its own merge](bugs/pull-refuses-its-own-merge.md), which now has a test |
+| `test_the_date_of_a_deploy_is_no_base` | As strict for the refusal. The case that a date let through is gone on purpose |
+| Tests that need a second line hide the copies from the deploy | As strict. Every assertion stays |
+| `test_an_old_data_folder_catches_up_after_lost_revisions` starts two hosts with `--accept-loss` | Weaker than the expected failure, which needed no consent. `test_it_needs_no_consent_if_the_deploy_has_found_a_copy` now has the old steps |
+| A host with no room starts and is behind, and the dying host is killed at its source | As strict |
+| Testers' scripts take exit status 3 of a deploy at a desk, give `--overwrite` where 0.7.0 left no base, and expect level 0.9 | As strict. Only their set-up differs |
+| `old_healing_returns_with_a_revision_number.py` no longer needs the move to end with revision 4 | It can no longer reach its trigger, a number that repeats, so it proves little. Only a deploy with no copy repeats numbers |
