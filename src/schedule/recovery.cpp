@@ -21,8 +21,11 @@ void Recovery::note_late_answers(Duration period, Instant now) {
     counted_until_ = now + period / 2;
     late_scans_ = 0;
   }
-  if (++late_scans_ >= kScansThatShowALateField)
-    until_ = field_late_until_ = now + period * kPeriodsToRecover;
+  if (++late_scans_ >= kScansThatShowALateField) until_ = now + period * kPeriodsToRecover;
+}
+
+void Recovery::note_late_field(Duration period, Instant now) {
+  if (now < until_) field_late_until_ = now + period * kPeriodsToRecover;
 }
 
 void Recovery::note_lost_answer(Duration period, Instant now) {

@@ -19,6 +19,8 @@ class Recovery {
   void note_answer(Instant arrived) { field_heard_ = arrived; }
   /// A scan's frames had arrived, but their answers were late. Call once for a scan.
   void note_late_answers(Duration period, Instant now);
+  /// A frame and its repeat have both been answered, which proves that.
+  void note_late_field(Duration period, Instant now);
   /// What had seemed a late answer was a lost one.
   void note_lost_answer(Duration period, Instant now);
   [[nodiscard]] bool loses_answers(Instant now) const { return now < lossy_until_; }
@@ -34,7 +36,8 @@ class Recovery {
   /// Other segments have answered in time since a scan's frames left. They may all share one round.
   /// One that is still silent has then more likely lost its frames.
   [[nodiscard]] bool field_is_prompt(const Timing& timing, Instant now) const {
-    return field_heard_ > now - timing.frame_retry * 4 - lag_ && now >= field_late_until_;
+    return field_heard_ > now - timing.frame_retry * 4 - lag_ &&
+           (loses_answers(now) || now >= field_late_until_);
   }
   [[nodiscard]] bool hears_field(const Timing& timing, Instant now) const {
     return field_heard_ > now - timing.frame_retry * 2 - lag_;

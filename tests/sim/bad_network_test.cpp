@@ -29,7 +29,8 @@ TEST(BadNetwork, LostFramesTripNothingWhileOtherLinesLoseAnswers) {
              frames++ % 20 < lost;
     };
     plant.world.network().impair({.affects = is_others_answer, .loss = 0.2});
-    plant.run_periods(10);
+    // It takes the lane a moment to learn of the losses, and meanwhile a frame has two repeats.
+    if (lost > 2) plant.run_periods(10);
     plant.world.network().impair({.affects = is_lost_frame, .loss = 1});
     plant.world.run_for(20s);
     plant.world.network().mend();

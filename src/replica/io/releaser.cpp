@@ -105,6 +105,7 @@ void Releaser::on_answer(const wire::Answer& answer) {
   if (doubt_ && answer.asked == doubt_->cycle && answer.post == doubt_->post) {
     if (!doubt_->is_noted)
       context_.services.recovery.note_late_answers(context_.timing.period, context_.now());
+    context_.services.recovery.note_late_field(context_.timing.period, context_.now());
     doubt_.reset();
   }
   if (answer.asked != scan_.cycle) return;
