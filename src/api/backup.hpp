@@ -23,6 +23,8 @@ std::optional<std::string> other_owner(std::string_view text, std::string_view c
 struct Restoration {
   /// A run of wire::Patch, with the values that fit.
   Bytes patches;
+  /// Where in `patches` the readings of the controller's clock begin, as when a timer started.
+  std::vector<std::uint32_t> moments;
   std::size_t values = 0;
   /// A sentence for each assignment that this program cannot take.
   std::vector<std::string> misfits;

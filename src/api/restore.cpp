@@ -234,8 +234,10 @@ void require_own_numbers(const Target& target, std::string_view value, const Leg
   if (!target.is_list || !type.is(st::Kind::enumeration)) return;
   const std::string_view first = st::trimmed(value.substr(1, value.find_first_of(",]") - 1));
   if (!parse_number<double>(first) || (legend != nullptr && legend->confirms(type.root()))) return;
-  throw InputError(fmt::format("{} is now {}, and the backup has numbers that may stand for others",
-                               target.tag.name, type.name));
+  throw InputError(
+      fmt::format("{} is now {}, and the backup has numbers that may stand for others. Write their "
+                  "names, or add --by-position",
+                  target.tag.name, type.name));
 }
 
 /// Empty unless the column may have addresses that were saved under another layout.
@@ -401,6 +403,7 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
   }
   draft.move_moments(saved_clock(sources.front().text), now);
   restoration.patches = draft.patches();
+  restoration.moments = draft.moments_in(restoration.patches);
   restoration.untouched = draft.untouched();
   return restoration;
 }

@@ -258,4 +258,21 @@ Bytes RestoreDraft::patches() const {
   return patches;
 }
 
+std::vector<std::uint32_t> RestoreDraft::moments_in(ByteView patches) const {
+  std::set<std::size_t> offsets;
+  for (const Column& column : columns_) {
+    if (column.moment != Moment::none) offsets.insert(column.offsets.begin(), column.offsets.end());
+  }
+  std::vector<std::uint32_t> places;
+  for (wire::Reader reader(patches); reader.more();) {
+    wire::Patch patch;
+    reader(patch);
+    const std::size_t end = patch.offset + patch.bytes.size();
+    for (auto at = offsets.lower_bound(patch.offset);
+         at != offsets.end() && *at + sizeof(Duration) <= end; ++at)
+      places.push_back(&patch.bytes[*at - patch.offset] - patches.data());
+  }
+  return places;
+}
+
 }  // namespace vplc::api

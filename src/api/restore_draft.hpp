@@ -46,6 +46,8 @@ class RestoreDraft {
   [[nodiscard]] std::vector<std::string> untouched() const;
   /// A run of wire::Patch.
   [[nodiscard]] Bytes patches() const;
+  /// Where those have the values that `move_moments` has moved.
+  [[nodiscard]] std::vector<std::uint32_t> moments_in(ByteView patches) const;
 
  private:
   /// `masks` has the bits of `value` that count. Returns false if some of those are not retained.

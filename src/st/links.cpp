@@ -49,6 +49,10 @@ std::string names_in(const Type& type) {
   return text + names_in(*type.element);
 }
 
+std::uint64_t with_names(std::uint64_t key, const std::string& names) {
+  return names.empty() ? key : XXH3_64bits_withSeed(names.data(), names.size(), key);
+}
+
 /// For each inlet of `from` whose variable goes on, its `own_key` under the name that it has in
 /// `to`.
 std::map<const Inlet*, std::uint64_t> keys_after_change(const Program& from, const Program& to) {
@@ -88,7 +92,7 @@ std::string text_of(const LinkEnd& end) {
 std::uint64_t digest_of(const Links& links, std::uint64_t seed) {
   std::string text;
   for (const Outlet& outlet : links.outlets) {
-    text += fmt::format("{} {};", outlet.key, text_of(outlet.end));
+    if (!outlet.is_alias) text += fmt::format("{} {};", outlet.key, text_of(outlet.end));
   }
   for (const Feed& feed : links.feeds) {
     text += fmt::format("\n{} {} {}:", feed.sender, feed.period.count(), feed.ring);
@@ -266,14 +270,16 @@ std::uint64_t link_key_of(std::string_view path, const Tag& tag) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-std::uint64_t named_key_of(const Program& program, std::string_view path, const Tag& tag) {
-  const std::string names = rules_of(program) >= Level::k0_9 ? names_in(*tag.type) : "";
-  const std::uint64_t key = link_key_of(path, tag);
-  return names.empty() ? key : XXH3_64bits_withSeed(names.data(), names.size(), key);
+std::uint64_t named_key_of(std::string_view path, const Tag& tag) {
+  return with_names(link_key_of(path, tag), names_in(*tag.type));
 }
 
-bool offers_key(const Program& sender, std::string_view path, const Tag& tag, std::uint64_t key) {
-  return key == link_key_of(path, tag) || key == named_key_of(sender, path, tag);
+std::uint64_t wanted_key_of(const Program& receiver, std::string_view path, const Tag& tag) {
+  return rules_of(receiver) >= Level::k0_9 ? named_key_of(path, tag) : link_key_of(path, tag);
+}
+
+bool offers_key(std::string_view path, const Tag& tag, std::uint64_t key) {
+  return key == link_key_of(path, tag) || key == named_key_of(path, tag);
 }
 
 std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& program,
@@ -322,12 +328,15 @@ void carry_links(const Program& from, const Program& to, CarryPlan& plan) {
         const auto before = std::ranges::find(old.inlets, inlet.own_key,
                                               [&](const Inlet& each) { return keys.at(&each); });
         if (before == old.inlets.end()) continue;
-        if (same_sender && before->key == inlet.key)
+        const std::string names = names_in(*to.find_tag_quickly(inlet.name).type);
+        const bool has_same_names = names == names_in(*from.find_tag_quickly(before->name).type);
+        const bool only_rules_differ =
+            has_same_names && (with_names(before->key, names) == inlet.key ||
+                               with_names(inlet.key, names) == before->key);
+        if (same_sender && (before->key == inlet.key || only_rules_differ))
           plan.copy({before->state_at, 1}, inlet.state_at);
         // Otherwise the plan has moved each element with its name.
-        if (names_in(*from.find_tag_quickly(before->name).type) ==
-            names_in(*to.find_tag_quickly(inlet.name).type))
-          carry_value(*before, inlet, plan);
+        if (has_same_names) carry_value(*before, inlet, plan);
       }
     }
   }

@@ -20,6 +20,8 @@ struct Outlet {
   /// Of its name and type, so that ends which disagree never meet.
   std::uint64_t key = 0;
   LinkEnd end;
+  /// It offers another outlet's variable under a second key, and is no part of the program's id.
+  bool is_alias = false;
 };
 
 enum class InletState : std::uint8_t {
@@ -104,11 +106,13 @@ LinkEnd link_end_of(const Tag& tag);
 std::string link_type_of(const Tag& tag);
 /// `path` is as the description has it, in any letter case.
 std::uint64_t link_key_of(std::string_view path, const Tag& tag);
-/// The key that a receiver asks for. From the rules of 0.9 on it also covers the names of the
-/// elements, if an enumeration bounds an array. A sender offers both keys.
-std::uint64_t named_key_of(const Program& program, std::string_view path, const Tag& tag);
+/// The same, unless an enumeration bounds an array: then it also covers the names of the elements.
+/// A sender offers both keys under any rules, so that a change of the rules breaks no link.
+std::uint64_t named_key_of(std::string_view path, const Tag& tag);
+/// The key that a receiver asks for, which is the named one from the rules of 0.9 on.
+std::uint64_t wanted_key_of(const Program& receiver, std::string_view path, const Tag& tag);
 /// Whether a sender with that tag at `path` has a value for the key.
-bool offers_key(const Program& sender, std::string_view path, const Tag& tag, std::uint64_t key);
+bool offers_key(std::string_view path, const Tag& tag, std::uint64_t key);
 
 /// The same program with a longer image and another fingerprint. Throws InputError if that image is
 /// too long.

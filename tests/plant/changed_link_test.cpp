@@ -74,6 +74,17 @@ TEST_F(ChangedLink, StillServesAReceiverThatGoesByNumbersOrByEarlierRules) {
   EXPECT_TRUE(serves(*sender, *linked(with_volumes("Water, Juice"), Level::k0_8)));
 }
 
+TEST_F(ChangedLink, StaysValidWhileOnlyOneEndHasOtherRules) {
+  const auto earlier = linked(with_volumes("Water, Juice"), Level::k0_8);
+  const auto later = linked(with_volumes("Water, Juice"));
+  EXPECT_TRUE(serves(*earlier, *later));
+  EXPECT_EQ(deployed(*earlier, *later, "[1, 2, 3, 4]")[inlet_of(*later).state_at], 1);
+  EXPECT_EQ(deployed(*later, *earlier, "[1, 2, 3, 4]")[inlet_of(*earlier).state_at], 1);
+  const auto reordered = linked(with_volumes("Juice, Water"));
+  EXPECT_FALSE(serves(*earlier, *reordered));
+  EXPECT_EQ(deployed(*earlier, *reordered, "[1, 2, 3, 4]")[inlet_of(*reordered).state_at], 0);
+}
+
 TEST_F(ChangedLink, KeepsItsStateWhenASecondProgramQualifiesTheNameOfItsVariable) {
   const auto with = [&](std::string_view more) {
     return linked(

@@ -296,3 +296,40 @@ class DeployedWithEtcd(WithEtcd, Deployed):
         self.rewrite_plant('name = "upgraded"\n' + self.place_etcd() + self.plant.read_text())
         self.start_etcd()
         self.run_vplc("check", self.plant)
+
+
+class OverlappingEventsTest(TwoReleases):
+    """One of two event tasks is always in the middle of a run."""
+
+    PROGRAM = """VAR_GLOBAL Left, Right : BOOL; Scans : DINT; END_VAR
+    PROGRAM Quick Scans := Scans + 1; Left := Scans MOD 20 = 1; Right := Scans MOD 20 = 11;
+    END_PROGRAM
+    PROGRAM Slow VAR RETAIN Sum : DINT; END_VAR VAR_TEMP I : DINT; END_VAR
+    FOR I := 1 TO 1600 DO Sum := Sum + I; END_FOR;
+    END_PROGRAM
+    CONFIGURATION C TASK L(SINGLE := Left, SLICE := 1000); TASK R(SINGLE := Right, SLICE := 1000);
+    PROGRAM Q : Quick; PROGRAM A WITH L : Slow; PROGRAM B WITH R : Slow; END_CONFIGURATION"""
+
+    def write_plant(self):
+        self.write_small_plant(self.PROGRAM, 'period = "20ms"\n')
+
+    def setUp(self):
+        self.hosts = {}
+        with with_release():
+            super().setUp()
+            for host in HOSTS:
+                self.format_once(self.plant, host)
+                self.launch(RELEASED, host)
+            self.wait_until_whole()
+
+    def test_backups_go_on_and_are_whole_after_the_first_deploy(self):
+        def back_up():
+            done = self.run_vplc("backup", self.plant, "line", self.folder / "saved.st")
+            return done.stdout + done.stderr
+
+        self.roll(VPLC, *HOSTS)
+        self.assertIn("in the middle of a task's run", back_up())
+        self.commit()
+        for words in (("stop", "line"), ("deploy",), ("start", "line")):
+            self.run_vplc(words[0], self.plant, *words[1:])
+        self.assertNotIn("in the middle", back_up())

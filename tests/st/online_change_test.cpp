@@ -802,9 +802,13 @@ TEST(OnlineChange, SeesAnAddressReachAnIntegerByAnyWay) {
   };
   for (const char* code :
        {"kept := Of_(n);", "t := ADR(n); list[1] := t + 2;", "Of_(n, o => kept);",
-        "Put(kept, Of_(n));", "p := ADR(kept); p^ := SEL(n > 0, 0, Of_(n));"})
+        "Put(kept, Of_(n));", "p := ADR(n); MEMCPY(ADR(kept), ADR(p), 4);",
+        "t := ADR(n); p := ADR(t); kept := p[0];", "p := ADR(kept); p^ := SEL(n > 0, 0, Of_(n));"})
     EXPECT_THAT(risks(code), ElementsAre(HasSubstr("keeps in an integer"))) << code;
-  EXPECT_THAT(risks("t := Of_(n); p := t; kept := p^;"), IsEmpty());
+  for (const char* code :
+       {"t := Of_(n); p := t; kept := p^;", "p := ADR(list); kept := kept + p[n];",
+        "MEMCPY(ADR(kept), ADR(list), 4);"})
+    EXPECT_THAT(risks(code), IsEmpty()) << code;
 }
 
 TEST(OnlineChange, AsksBeforeTheLastArrayGrowsUnderAnAddress) {

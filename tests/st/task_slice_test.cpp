@@ -393,6 +393,19 @@ TEST(TaskSlices, NorDoesItTurnOnAPointOfALogixCardThatAnotherHasTurnedOff) {
   }
 }
 
+TEST(TaskSlices, ANumberWhoseBitsAreOnlyTestedStaysWhole) {
+  for (const std::string test : {"Odd := Speed.0;", "Odd := (Speed AND 1) = 1;",
+                                 "IF NOT Speed.15 THEN Odd := TRUE; END_IF;"}) {
+    Machine machine(two_tasks("VAR_GLOBAL Speed AT %QW0 : INT; END_VAR " +
+                                  around_work("Odd : BOOL;", test + "Speed := 256;", ""),
+                              kSliced));
+    machine.scan(2);
+    machine.set("Speed", "255");
+    finish_run(machine);
+    EXPECT_EQ(machine.get("Speed"), "256") << test;
+  }
+}
+
 TEST(TaskSlices, ARunThatFitsItsSliceIsNotCutByTheStepBudget) {
   Machine machine(
       two_tasks(program_of("i, Sum : DINT;", "FOR i := 1 TO 1500000 DO Sum := Sum + 1; END_FOR;"),

@@ -71,6 +71,10 @@ std::string_view run_in_the_way(const SeatVisit& visit) {
     return "waits in the middle of a task's run, which must end first. End the wait, or use `vplc "
            "stop` to let it give up that run";
   }
+  if (visit.may_never_rest()) {
+    return "did not confirm the call in time, since a task's run must end first. Repeat the call. "
+           "If the runs of its event tasks always overlap, use `vplc stop` first";
+  }
   return "did not confirm the call in time, since a task's run must end first. Repeat the call";
 }
 

@@ -174,6 +174,15 @@ void find_intent(const SeatVisit& visit, replica::Request& request) {
   Sorter(visit, request).sort(visit.call().panel);
 }
 
+bool gives_a_start(const SeatVisit& visit, ByteView patches) {
+  const std::shared_ptr<const Controls> controls = controls_of(visit);
+  return std::ranges::any_of(written_in(*controls->values, patches), [&](const auto& each) {
+    const Control& control = controls->all[each.first];
+    return !control.momentary && !control.stop_value.empty() &&
+           !each.second.is(control.stop_value, (*controls->values)[each.first].mask);
+  });
+}
+
 std::optional<client::Reply> refusal_if_behind(const SeatVisit& visit,
                                                const replica::Request& request,
                                                const std::vector<client::Assignment>& assignments) {

@@ -169,9 +169,12 @@ client::Reply back_up(SeatVisit& visit) {
   if (st::has_run_flag(image, st::kMidRun)) {
     reply.message += reply.message.empty() ? "" : ". ";
     reply.message +=
-        "It is halted in the middle of a task's run, so the backup has only a part of what that "
-        "run "
-        "writes. To have all of it, repeat the backup while the controller runs";
+        "It is in the middle of a task's run, so the backup has only a part of what that run "
+        "writes. ";
+    reply.message +=
+        visit.may_never_rest()
+            ? "Its event tasks can be held back only after a deploy with the rules of 0.9"
+            : "To have all of it, repeat the backup while the controller runs";
   }
   return reply;
 }
@@ -193,6 +196,9 @@ client::Reply restore(SeatVisit& visit) {
   const auto request = visit.new_request(Kind::write);
   request->between_runs = true;
   request->bytes = found.patches;
+  request->moments = found.moments;
+  request->time = clock->time;
+  request->intent.starts = gives_a_start(visit, found.patches);
   release_buttons(visit, request->bytes);
   // A run that an operator has stopped would go on with what it read before the restore.
   if (!st::sliced_tasks_of(visit.program()).empty())

@@ -12,6 +12,7 @@
 #include "host/spec.hpp"
 #include "os/clock.hpp"
 #include "st/syntax/source.hpp"
+#include "st/task_runs.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::api {
@@ -108,14 +109,25 @@ bool SeatVisit::shows_other_stop_than(const replica::Request& request) const {
   return request.intent.stops && backend_.seat(controller_.id).stop_mark != request.made_mark;
 }
 
+bool SeatVisit::may_never_rest() const {
+  return !std::ranges::all_of(st::sliced_tasks_of(program()), &st::SlicedTask::can_be_held);
+}
+
 client::Reply SeatVisit::fetch(Region region, Bytes& memory, SameScan* scan) {
   if (seat_.role != Role::primary) return elsewhere(controller_, seat_);
-  const auto request = new_request(Kind::read);
-  request->region = region;
-  request->between_runs = region.size != 0;
-  request->bytes.resize(region.size);
-  if (scan != nullptr) request->forces.resize(replica::kMaxForces);
-  client::Reply reply = perform(request);
+  Request request;
+  const auto read = [&](bool between_runs) {
+    request = new_request(Kind::read);
+    request->region = region;
+    request->between_runs = between_runs;
+    request->bytes.resize(region.size);
+    if (scan != nullptr) request->forces.resize(replica::kMaxForces);
+    return backend_.perform(controller_.id, request);
+  };
+  replica::Outcome outcome = read(region.size != 0);
+  if (outcome == replica::Outcome::timed_out && request->has_met_a_run && may_never_rest())
+    outcome = read(false);
+  client::Reply reply = reply_to(*request, outcome);
   if (!reply.done()) return reply;
   memory = std::move(request->bytes);
   if (scan != nullptr) *scan = {std::move(request->forces), request->time};

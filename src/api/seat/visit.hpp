@@ -46,8 +46,10 @@ class SeatVisit {
     std::vector<replica::Force> forces;
     Duration time{};
   };
+  /// Whether the program has a sliced task that the host cannot hold back.
+  [[nodiscard]] bool may_never_rest() const;
   /// It is from a scan that leaves no sliced task in the middle of a run, unless the program is
-  /// halted.
+  /// halted, or `may_never_rest` and has not done so for some seconds.
   client::Reply fetch_image(Bytes& image, SameScan* scan = nullptr);
   client::Reply change(Bytes patches, replica::RunCommand command);
 

@@ -27,7 +27,7 @@ struct Side {
   const st::Program& program;
 
   [[nodiscard]] std::uint64_t key_of(const IncomingLink& link) const {
-    return st::named_key_of(program, link.from, program.find_tag(link.to));
+    return st::wanted_key_of(program, link.from, program.find_tag(link.to));
   }
   [[nodiscard]] bool lacks(const IncomingLink& link, const Side& its_side) const {
     return std::ranges::none_of(links, [&](const IncomingLink& own) {
@@ -46,7 +46,7 @@ struct Side {
 };
 
 bool offers(const st::Program& sender, const IncomingLink& link, const Side& receiver) try {
-  return st::offers_key(sender, link.from, sender.find_tag(link.from), receiver.key_of(link));
+  return st::offers_key(link.from, sender.find_tag(link.from), receiver.key_of(link));
 } catch (const InputError&) {
   return false;
 }

@@ -60,7 +60,7 @@ void add_inlet(const IncomingLink& link, const st::Program& program, st::Feed& f
                Targets& targets) {
   const st::Tag tag = find_target(program, link.to);
   targets.add(tag);
-  st::Inlet inlet{.key = st::named_key_of(program, link.from, tag),
+  st::Inlet inlet{.key = st::wanted_key_of(program, link.from, tag),
                   .name = tag.name,
                   .own_key = st::link_key_of(tag.name, tag),
                   .end = st::link_end_of(tag),
@@ -118,9 +118,9 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
     try {
       const st::Tag tag = find_value(*program, path);
       links.outlets.push_back({st::link_key_of(path, tag), st::link_end_of(tag)});
-      if (const std::uint64_t named = st::named_key_of(*program, path, tag);
+      if (const std::uint64_t named = st::named_key_of(path, tag);
           named != links.outlets.back().key)
-        links.outlets.push_back({named, st::link_end_of(tag)});
+        links.outlets.push_back({.key = named, .end = st::link_end_of(tag), .is_alias = true});
     } catch (const InputError& error) {
       throw LinkError(line,
                       fmt::format("link from {}.{}: {}", controller.name, path, error.what()));
@@ -150,8 +150,7 @@ void check_links(const Controller& controller,
                              : fmt::format("{} is {}, but {} is {}", from.name, from.type_name,
                                            to.name, to.type_name));
       }
-      if (!st::offers_key(program_of(link.sender), link.from, from,
-                          st::named_key_of(program, link.from, to))) {
+      if (!st::offers_key(link.from, from, st::wanted_key_of(program, link.from, to))) {
         throw InputError(fmt::format(
             "the elements of {} have the names of an enumeration, and those of {} have others or "
             "none. Give both the same bounds, or give the receiver's as numbers",

@@ -71,6 +71,17 @@ void save_at_once(Image& image) {
   image.set(ledger.write_count, ledger.write_count + ledger.writes.size());
 }
 
+/// A restored timer must not count the time for which its restore has waited.
+void advance_moments(Request& request, Duration now) {
+  const Duration waited = now - std::exchange(request.time, now);
+  for (const std::uint32_t at : request.moments) {
+    std::uint64_t moment = 0;
+    std::memcpy(&moment, &request.bytes[at], sizeof moment);
+    moment += waited.count();
+    std::memcpy(&request.bytes[at], &moment, sizeof moment);
+  }
+}
+
 void copy_regions(Image& image, std::span<const Region> regions, std::uint8_t* into) {
   for (const Region region : regions) {
     copy_bytes(image.program().subspan(region.offset, region.size), into);
@@ -301,6 +312,7 @@ ByteView Clients::make(Request& request, Image& image, Instant now) {
   if (stops) end_starts(image);
   if (request.force_command == ForceCommand::set) end_presses_under(request.force_entry, image);
   const PressMark mark = add_presses(request, image);
+  advance_moments(request, ledger.time);
   // Any change of the count makes every copy save this scan at once.
   image.set(ledger.write_count, ledger.write_count + 1);
   image.set(ledger.writes[ledger.write_count % ledger.writes.size()], with_mark(request.id, mark));

@@ -225,8 +225,11 @@ class Request {
   bool missed_write = false;
   /// Result of a write: the Ledger::stop_mark that this attempt has made, if any.
   std::uint32_t made_mark = kNoStopMark;
-  /// Result of a read: the time that the timers saw in that scan.
+  /// Result of a read: the time that the timers saw in that scan. Write: the time that its
+  /// `moments` count from.
   Duration time{};
+  /// Write: where `bytes` has readings of the timers' clock. They advance for as long as it waits.
+  std::vector<std::uint32_t> moments;
   /// Result: how many copies hold that scan.
   std::uint8_t copies = 0;
   /// Result of a write: the controller has a third host, and no third disk knows of the write.

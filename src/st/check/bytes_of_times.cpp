@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "st/check/walk.hpp"
+
 namespace vplc::st {
 namespace {
 
@@ -13,12 +15,6 @@ bool holds_short_time(const Type& type) {
            return field.storage == Storage::member && field.type != nullptr &&
                   holds_short_time(*field.type);
          });
-}
-
-/// What ADR is taken of in the argument, or null.
-const Expression* addressed_in(const Expression& argument) {
-  if (argument.op == Op::address) return argument.operands.data();
-  return argument.operands.size() == 1 ? addressed_in(argument.operands[0]) : nullptr;
 }
 
 }  // namespace

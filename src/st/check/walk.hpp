@@ -16,4 +16,10 @@ void for_each_operand(const Block& block, const auto& use) {
   }
 }
 
+/// What ADR is taken of in the argument, or null.
+inline const Expression* addressed_in(const Expression& argument) {
+  if (argument.op == Op::address) return argument.operands.data();
+  return argument.operands.size() == 1 ? addressed_in(argument.operands[0]) : nullptr;
+}
+
 }  // namespace vplc::st

@@ -17,7 +17,9 @@ class BitFields {
   }
 
  private:
-  void visit(const Expression& value);
+  void visit(const Block& block);
+  /// `is_test`: the value only goes into a BOOL, so it changes no number that it looks at.
+  void visit(const Expression& value, bool is_test);
   void note(const Expression& number);
 
   std::set<const Variable*> holders_;

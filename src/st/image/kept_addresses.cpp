@@ -5,6 +5,7 @@
 
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
+#include "st/check/walk.hpp"
 
 namespace vplc::st {
 namespace {
@@ -58,6 +59,7 @@ class Flows {
   }
 
   void visit(const Expression& value) {
+    if (value.op == Op::call && value.callee->standard) note_copy(value);
     if (value.op == Op::argument) {
       const Variable& parameter = *value.variable;
       if (parameter.section == Section::in_out || parameter.type->is(Kind::pointer)) {
@@ -76,8 +78,22 @@ class Flows {
     }
   }
 
+  /// A MEMCPY between two variables is as good as an assignment.
+  void note_copy(const Expression& call) {
+    if (call.callee->name != "MEMCPY" && call.callee->name != "MEMMOVE") return;
+    std::map<std::string, const Expression*> ends;
+    for (const Expression& argument : call.operands) {
+      if (argument.op == Op::argument) ends[argument.variable->name] = addressed_in(argument);
+    }
+    if (ends["destAddr"] != nullptr && ends["srcAddr"] != nullptr)
+      assign(*ends["destAddr"], *ends["srcAddr"]);
+  }
+
   void assign(const Expression& place, const Expression& value) {
-    if (place.type->is(Kind::pointer)) return join(holder_of(place), holder_of(value));
+    if (place.type->is(Kind::pointer)) {
+      const Expression* const target = addressed_in(value);
+      return join(holder_of(place), holder_of(target != nullptr ? *target : value));
+    }
     if (place.type->is_integer() || place.type->is(Kind::array)) give(target_of(place), value);
   }
 
@@ -98,10 +114,18 @@ class Flows {
       flows_.emplace(holder, target);
       return;
     }
+    if (value.op == Op::dereference) return give_what_it_leads_to(target, value.operands[0]);
     const bool is_difference =
         value.name == "SUB" && std::ranges::all_of(value.operands, is_address);
     if (value.op == Op::checked || is_difference) return;
     for (const Expression& operand : value.operands) give(target, operand);
+  }
+
+  /// What is read at a worked-out address, as by `p[i]`, is not that address.
+  void give_what_it_leads_to(Target target, const Expression& address) {
+    const Variable* const pointer = address.type->is(Kind::pointer) ? holder_of(address) : nullptr;
+    if (pointer != nullptr) return void(flows_.emplace(pointer, target));
+    for (const Expression& operand : address.operands) give_what_it_leads_to(target, operand);
   }
 
   std::multimap<const Variable*, Target> flows_;

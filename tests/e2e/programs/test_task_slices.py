@@ -1,6 +1,7 @@
 """A task that runs in slices, on a running plant."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 from plant_case import PlantCase, own_network
 
@@ -34,6 +35,21 @@ watchdog = "2s"
 address = "{}20:4200"
 couplers = [{{ name = "io", inputs = 1, outputs = 2 }}]
 """
+WAITING = """VAR_GLOBAL Hold : BOOL; Busy : DINT; END_VAR
+VAR_GLOBAL RETAIN Run : BOOL; END_VAR
+PROGRAM Quick VAR RETAIN Bake : TON; Mark : INT; END_VAR VAR Baked, Marks : DINT; END_VAR
+Bake(IN := TRUE, PT := T#1h);
+IF Mark = 1 THEN Baked := TIME_TO_DINT(Bake.ET); Marks := Marks + 1; END_IF;
+Mark := 0;
+END_PROGRAM
+PROGRAM Slow WHILE Hold DO Busy := Busy + 1; END_WHILE; END_PROGRAM
+CONFIGURATION Cell
+TASK Seldom(SINGLE := Hold, INTERVAL := T#1m, SLICE := 400);
+PROGRAM Fast : Quick;
+PROGRAM Lazy WITH Seldom : Slow;
+END_CONFIGURATION
+"""
+RUN_SWITCH = '[[expose]]\ntag = "line.Run"\nwritable = true\nstop_value = false\n'
 
 
 class TaskSliceTest(PlantCase):
@@ -94,6 +110,43 @@ class TaskSliceTest(PlantCase):
         refused = self.run_vplc("restore", self.plant, "line", saved, statuses=(2,))
         self.assertIn("Lazy.Stock is forced to another value", refused.stderr)
         self.assertLess(self.read("line", "Lazy.Shipped"), 1000000)
+
+    def restore_behind_a_run(self, meanwhile):
+        """The file has the timer at 0, and sets Run and Mark. Gives the command's outcome."""
+        self.write_small_plant(WAITING, 'period = "20ms"\n' + RUN_SWITCH)
+        self.up()
+        saved = self.folder / "saved.st"
+        self.run_vplc("write", self.plant, "line", "Run", "TRUE")
+        self.run_vplc("backup", self.plant, "line", saved)
+        text = re.sub(r"\bET := T#\w+", "ET := T#0s", saved.read_text())
+        saved.write_text(text.replace("Mark := 0", "Mark := 1"))
+        self.run_vplc("write", self.plant, "line", "Hold", "TRUE")
+
+        def has_arrived():
+            return any("restore" in log.read_text() for log in self.folder.glob("data/*/audit*"))
+
+        with ThreadPoolExecutor() as pool:
+            restore = pool.submit(self.try_vplc, "restore", self.plant, "line", saved)
+            self.wait_for(has_arrived, "the restore's arrival")
+            meanwhile()
+            self.run_vplc("write", self.plant, "line", "Hold", "FALSE")
+        return restore.result()
+
+    def test_a_restored_timer_does_not_count_the_wait_for_a_run(self):
+        def pass_a_second():
+            goal = self.status_of("line")["cycle"] + 50
+            self.wait_for(lambda: self.status_of("line")["cycle"] > goal, "some scans")
+
+        self.restore_behind_a_run(pass_a_second)
+        self.assertEqual(self.read("line", "Fast.Marks"), 1)
+        self.assertLess(self.read("line", "Fast.Baked"), 500)
+
+    def test_a_restore_that_waits_undoes_no_later_stop(self):
+        refused = self.restore_behind_a_run(
+            lambda: self.run_vplc("write", self.plant, "line", "Run", "FALSE")
+        )
+        self.assertIn("A LATER STOP", refused.stderr)
+        self.assertEqual(self.read("line", "Fast.Marks"), 0)
 
     def pass_runs(self, count):
         goal = self.read("line", "Lazy.Runs") + count
