@@ -884,3 +884,9 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | A host with no room starts and is behind, and the dying host is killed at its source | As strict |
 | Testers' scripts take exit status 3 of a deploy at a desk, give `--overwrite` where 0.7.0 left no base, and expect level 0.9 | As strict. Only their set-up differs |
 | `old_healing_returns_with_a_revision_number.py` no longer needs the move to end with revision 4 | It can no longer reach its trigger, a number that repeats, so it proves little. Only a deploy with no copy repeats numbers |
+### Values and sliced tasks
+
+| Change | Verdict |
+|---|---|
+| The three tests of `backup_test.cpp`, and `AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun` | As strict. The first still compare the whole text, and the last now checks each run |
+| `LeaveTheIdOfAProgramThatHasNone` and `PlanNamesAMeaningThatChangesThoughNoFileDoes` | As strict for the rules of 0.7 and 0.8, which they are about. No id can be equal under those of 0.9 |
