@@ -890,3 +890,11 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 |---|---|
 | The three tests of `backup_test.cpp`, and `AnEdgeDuringItsRunIsAnOverrunAndGetsTheNextRun` | As strict. The first still compare the whole text, and the last now checks each run |
 | `LeaveTheIdOfAProgramThatHasNone` and `PlanNamesAMeaningThatChangesThoughNoFileDoes` | As strict for the rules of 0.7 and 0.8, which they are about. No id can be equal under those of 0.9 |
+### Buttons and writes
+
+| Change | Verdict |
+|---|---|
+| `tests/sim/press_test.cpp` is written anew | Stricter, since each task counts its edges, under both rules. One case had no successor: a change that waits for a press holds up no sliced run meanwhile. It is back as `AChangeThatWaitsForOneHoldsUpNoRunMeanwhile` |
+| `test_presses.py` expects a stop in a halt to be confirmed | Stricter. It adds a restart. The repeat of a stop that was not confirmed is now in `PressBeforeTheCommit` |
+| `AStopRefusesTheStartsThatWereSentBeforeItAndNoLaterOne`, and `value_writes_test.cpp` | As strict. Each former case is there, and other protocols' writes are added |
+| `GiveATagForEachControllerThatMatches` | As strict |

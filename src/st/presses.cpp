@@ -54,8 +54,9 @@ void require_unlinked(const Program& program, Button button) {
     refuse_as_sent();
 }
 
-Presses::Presses(std::span<const Button> buttons, std::uint16_t scans, ByteView image)
-    : hold_(scans), count_(scan_count_in(image)) {
+Presses::Presses(std::span<const Button> buttons, std::uint16_t scans, ByteView image,
+                 std::uint16_t passed)
+    : hold_(scans), age_(passed), count_(scan_count_in(image)) {
   std::ranges::copy(buttons, buttons_.begin());
   // One more, so that `any_in` still holds after a rest of one scan.
   if (std::ranges::none_of(buttons, &Button::is_live)) age_ = ++hold_;

@@ -63,8 +63,9 @@ class Presses {
   /// `image` need only have its first line.
   explicit Presses(ByteView image);
   /// Up to kMost buttons for the next scan of `image`. The timer is set to so many `scans`, of
-  /// holding if any button is live, and otherwise of rest.
-  Presses(std::span<const Button> buttons, std::uint16_t scans, ByteView image);
+  /// holding if any button is live, and otherwise of rest. Of the holding, `passed` scans are over.
+  Presses(std::span<const Button> buttons, std::uint16_t scans, ByteView image,
+          std::uint16_t passed = 0);
   void put(ByteSpan image) const;
   /// False for nearly every scan.
   static bool any_in(ByteView image) { return (image[kHoldAt] | image[kHoldAt + 1]) != 0; }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/file.hpp"
+#include "replica/calls/pressing.hpp"
 #include "sim/outage.hpp"
 #include "st/runtime/temporary_folder.hpp"
 #include "wire/patch.hpp"
@@ -31,9 +32,11 @@ VAR Of_ : ARRAY[0..6] OF Counter; END_VAR VAR_TEMP i : DINT; END_VAR
     FOR i := 0 TO 6 DO Of_[i](In := Keys[i]); END_FOR;
 END_PROGRAM
 PROGRAM Long
-VAR Of_ : ARRAY[0..6] OF Counter; Take : Counter; END_VAR VAR_TEMP i, Sum : DINT; END_VAR
+VAR Of_ : ARRAY[0..6] OF Counter; Take : Counter; Rounds : INT; END_VAR
+VAR_TEMP i, Sum : DINT; END_VAR
     FOR i := 0 TO 6 DO Of_[i](In := Keys[i]); END_FOR;
     Take(In := Taken);
+    Rounds := Rounds + 1;
     IF Taken THEN Taken := FALSE; END_IF;
     FOR i := 1 TO 1500 + 500 * (Take.Edges MOD 3) DO Sum := Sum + i; END_FOR;
 END_PROGRAM
@@ -320,6 +323,23 @@ TEST_P(Press, ADeployGetsBetweenPressesThatComeBackToBack) {
   plant.run_periods(1000);
 }
 
+TEST_P(Press, AChangeThatWaitsForOneHoldsUpNoRunMeanwhile) {
+  Plant plant(GetParam());
+  const auto rounds_during = [&](const auto& wait) {
+    const int before = std::stoi(plant.get("F.Rounds"));
+    wait();
+    return std::stoi(plant.get("F.Rounds")) - before;
+  };
+  const int usual = rounds_during([&] { plant.run_periods(14); });
+  ASSERT_GE(usual, 2);
+  // Only a task of 20 periods uses it.
+  plant.send(plant.write_of({"G.Panel.Key"}, false));
+  plant.run_periods(2);
+  const Duration began = plant.world.now();
+  EXPECT_GE(rounds_during([&] { plant.deploy(); }), usual);
+  EXPECT_GE(plant.world.now() - began, plant.periods(14));
+}
+
 TEST_P(Press, WhatTheTasksMadeOfAConfirmedOneOutlastsAPowerCut) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     Plant plant(GetParam(), seed);
@@ -408,6 +428,26 @@ TEST(PressBeforeTheCommit, AStopInAHaltIsKeptButNotConfirmed) {
   plant.command(RunCommand::start);
   EXPECT_EQ(plant.make(stop), Outcome::done);
   EXPECT_EQ(plant.edges(2), "11111");
+}
+
+TEST(PressBeforeTheCommit, ItsTimerEndsInTheScanInWhichItIsSeen) {
+  const st::Program& program = *editions_of(Level::k0_8)[0].program;
+  replica::Image image(program.initial_image().size());
+  copy_bytes(program.initial_image(), image.program().data());
+  st::Button button = st::button_for(program, program.find_tag("G.Panel.Key"));
+  button.value = 1;
+  replica::PressList list;
+  list.push({button});
+  image.set(image.ledger().presses, list);
+  replica::ViewPatches room{};
+  Bytes marks(image.program().size() / st::kLineBytes);
+  for (int scan = 1; scan <= 20; ++scan) {
+    replica::show_presses(image, program, room);
+    ASSERT_FALSE(program.scan(image.program().data(), {}, marks.data()));
+    replica::advance_presses(image, program, true);
+    ASSERT_EQ(image.ledger().presses.has_live(), scan < 20);
+    EXPECT_EQ(st::Presses(image.program()).is_held(), scan < 20) << "0.8.0 goes by this";
+  }
 }
 
 TEST(PressOfAForcedTag, IsRefused) {

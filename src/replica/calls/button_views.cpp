@@ -40,10 +40,17 @@ st::Presses first_line(const PressList& list, const st::ButtonReaders& readers, 
   show([](const Press& press) { return press.phase == Phase::held; });
   show([](const Press& press) { return press.phase == Phase::resting; });
   std::uint32_t scans = 1;
-  for (const Press& press : list.all())
-    scans = std::max(scans, readers.longest_interval(press.button.bit, press.views));
-  return {shown.all, static_cast<std::uint16_t>(std::min<std::uint32_t>(scans, INT16_MAX - 1)),
-          image};
+  // A successor of 0.8.0 must not hold a press that is over, since it joins the next stop to that.
+  std::uint32_t left = 1;
+  for (const Press& press : list.all()) {
+    const std::uint32_t interval = std::min<std::uint32_t>(
+        readers.longest_interval(press.button.bit, press.views), INT16_MAX - 1);
+    scans = std::max(scans, interval);
+    if (press.phase == Phase::held && interval > press.age)
+      left = std::max<std::uint32_t>(left, interval - press.age);
+  }
+  return {shown.all, static_cast<std::uint16_t>(scans), image,
+          static_cast<std::uint16_t>(scans - left)};
 }
 
 /// It has the view's own presses, and hides those that only the code of every scan has.
