@@ -75,7 +75,8 @@ hidden byte each, view, stored;
 /* One disk stores the step from a set of one or two, so only the newcomers may know of it. */
 #define HEARS_SUCCESSORS (chosen == EVERYONE || MIN(COUNT(seats[view]), COUNT(former[view])) > 2)
 #endif
-#ifdef NO_START
+#if defined(NO_START) || defined(NO_PUT_BACK) || FEWEST > 2
+/* A member that answers must know of the run itself. */
 #define SHOWS_RUN false
 #else
 /* The starter has stored the members that it was told of, and with them the run's start. */

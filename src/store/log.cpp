@@ -288,7 +288,9 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id, std::string 
   // Its states are real ones, but it lacks whatever only this host's own disk had.
   was_put_back_ = Position{log_id_, generation_, file->size()}.is_behind(reached);
   const bool is_lost = condition_ == Condition::damaged || was_of_another_host() || was_put_back_;
-  if (is_lost) log_id_ = 0;
+  // An older copy keeps its id and goes on from the note, or the same copy would pass next time.
+  if (was_put_back_) generation_ = reached.generation;
+  if (is_lost && !was_put_back_) log_id_ = 0;
   if (is_lost) origin_ = wire::LogOrigin::unknown;
   if (condition_ == Condition::intact && !is_lost) {
     if (found_id_ == plant_id_ && found_host_ == host_name_) file_bytes_ = file->size();

@@ -109,6 +109,25 @@ TEST(LogOfAHost, OneThatIsBehindItsNoteIsALostDisk) {
   EXPECT_EQ(Log(fresh, 0, "ab", "press", reached).origin(), wire::LogOrigin::formatted);
 }
 
+TEST(LogOfAHost, ACopyThatIsPutBackOnceMoreIsSeenAgain) {
+  MemoryDisk disk;
+  Log first(disk, 0, "ab", "press");
+  save(first, kPump, 1, true);
+  const std::optional<Bytes> copy = disk.file;
+  first.raise_level(kNewestLevel);
+  save(first, kPump, 2, true);
+  Position reached = first.position();
+  for (Cycle cycle = 3; cycle <= 5; ++cycle) {
+    disk.file = copy;
+    Log log(disk, 0, "ab", "press", reached);
+    EXPECT_TRUE(log.was_put_back()) << cycle;
+    save(log, kPump, cycle, true);
+    // What it has stored since is sound, even before etcd has a note of it.
+    EXPECT_FALSE(Log(disk, 0, "ab", "press", reached).was_put_back()) << cycle;
+    reached = log.position();
+  }
+}
+
 /// As Linux, it goes on showing what a failed sync has not stored, and tells of that only once.
 struct CachingDisk : MemoryDisk {
   std::error_code append(ByteView bytes) override {

@@ -378,13 +378,16 @@ std::jthread Installer::follow(host::Host& host, bool is_drilled) {
       map_poll_.ask(*plant(), id, host_name_);
     whole_.forget_if_idle();
   }));
-  return repeat(kLookEvery, [this, finder] {
+  return repeat(kLookEvery, [this, finder, has_failed = false]() mutable {
     look();
+    const bool had_failed = std::exchange(has_failed, !trouble().empty());
     const std::scoped_lock work(work_mutex_);
     await_outdated_fields();
     pass_on_consent();  // A seat's stored state may be another by now.
     let_go_of_older_programs();
-    os::give_back_freed();
+    // A look that fails again reuses what the last one freed. Each search for that makes the heap
+    // grow a little, which would use up the rest of a host's limit on memory.
+    if (!had_failed || !has_failed) os::give_back_freed();
   });
 }
 

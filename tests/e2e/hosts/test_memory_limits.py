@@ -5,6 +5,8 @@ import http.client
 import json
 import pathlib
 import resource
+import statistics
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -27,9 +29,12 @@ class MemoryCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM.format(self.elements), 'period = "100ms"\n' + self.tables)
 
-    def megabytes(self, key, host="host1"):
+    def kilobytes(self, key, host):
         status = pathlib.Path(f"/proc/{self.pid_of(host)}/status").read_text()
-        return int(status.split(key + ":")[1].split()[0]) >> 10
+        return int(status.split(key + ":")[1].split()[0])
+
+    def megabytes(self, key, host="host1"):
+        return self.kilobytes(key, host) >> 10
 
     def ask(self, path, body=None):
         token = (self.folder / "keys/read.token").read_text().strip()
@@ -99,3 +104,17 @@ class ShortageTest(MemoryCase):
         self.run_vplc("deploy", self.plant, "--rollback", "--accept-loss")
         self.run_vplc("write", self.plant, "line", "Log[11]", "7")
         self.wait_until_whole()
+
+    def test_trying_it_again_and_again_uses_up_no_memory(self):
+        self.up()
+        self.grow_to(11)
+        limit = (self.megabytes("VmData") + 35) << 20
+        resource.prlimit(self.pid_of("host1"), resource.RLIMIT_DATA, (limit, limit))
+        self.assertIn("MB to spare", self.grow_to(1_000_000, status=1).stderr)
+        growths = []
+        for _ in range(7):
+            before = self.kilobytes("VmData", "host1")
+            time.sleep(1.5)
+            growths.append(self.kilobytes("VmData", "host1") - before)
+        # Any new thread has a stack of megabytes, so the sum would tell nothing.
+        self.assertLess(statistics.median(growths), 64, growths)
