@@ -859,6 +859,19 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 ## 0.9.0, by second readers
 
+### Stops, disks and waits for a standby
+
+| Change | Verdict |
+|---|---|
+| `test_it_runs_again_after_one_server_has_outlived_the_others` and `StaggeredPowerCut` | As strict. Both outcomes are demanded exactly, and the old one with `trust_disks`. The default is less available, as the changelog says |
+| Two tests of `AbsentHost` leave the couplers on | As strict for writes. A restart of five hosts beside a silent one after a cut of the I/O is no longer promised, and a new test demands the wait |
+| `spec/confirms` | Stricter. An assumption and a limit are gone |
+| `spec/members` lets a starter know of the run from the members that it was told of | Weaker, since that also held in the configurations from before. Those have the old demand again, and pass. Only sets of one and two with a disk that goes back have the new one |
+| `LogTest.CountsAsFormattedOnlyOnceEverySeatHasCaughtUp` | As strict for a log with seats. A controller whose only host comes back with an empty disk was tried, and is still lost |
+| The tests of forces, and `test_it_goes_back_with_etcd_only_once_the_hosts_have` | Stricter |
+| The simulator's operator starts a controller that came back stopped | Weaker in plants with clients. It starts each such controller once, whether or not that had a force, so a storm would miss a needless stop there. Plants with no clients still show one |
+| The auditor lets time go on in a wait for a standby | As strict as the new rule allows. It takes the scan's word that outputs are held, but bounds that by half a second or three periods in each epoch |
+
 ### Motion and Logix
 
 | Change | Verdict |
