@@ -5,7 +5,6 @@ import http.client
 import json
 import pathlib
 import resource
-import statistics
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -117,4 +116,4 @@ class ShortageTest(MemoryCase):
             time.sleep(1.5)
             growths.append(self.kilobytes("VmData", "host1") - before)
         # Any new thread has a stack of megabytes, so the sum would tell nothing.
-        self.assertLess(statistics.median(growths), 64, growths)
+        self.assertLess(sorted(growths)[1], 64, growths)
