@@ -1,6 +1,6 @@
 # A slow spell trips a plant with standbys, and not one without
 
-- **Ids.** J42
+- **Ids.** J42, overload 15
 - **State.** Open. While a lane recovers, late couplers now draw a round of witness probes only in every 16th scan after the first eight (`BusyLane.AsksWitnessesSeldom*`). That is not shown to end the storm.
 - **Found by** full-size drills: KB27. See [overload.md](../overload.md) and [lag.md](../lag.md).
 - **How it showed.** In the simulator, 42 controllers on six hosts are slowed for 20 periods. Means of three seeds:
@@ -16,6 +16,7 @@
 - **Open. No fix** but cheaper scans, or outputs that leave before a standby holds their scan. Any work that standbys add has a slowdown which a lane bears without it and not with it.
 - **A wrong guess.** The simulator's controllers have a standby even with `standbys = 0`, so the test's plant "without" had one. It now says so.
 - **Test.** `KnownBugDeadlines.ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne`.
+- **Expected failure.** `tests/open/cases/slow_spell_trips_more_with_standbys.py`.
 
 ## The lasting storm has no test
 

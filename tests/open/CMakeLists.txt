@@ -13,13 +13,15 @@ execute_process(COMMAND ${run_case} --list OUTPUT_VARIABLE cases OUTPUT_STRIP_TR
                 COMMAND_ERROR_IS_FATAL ANY)
 foreach(case ${cases})
   set(when "")
+  set(cpus 2)
   if(case MATCHES "(.*)/on_request$")
     set(case ${CMAKE_MATCH_1})
     set(when CONFIGURATIONS on_request)
+    set(cpus 3)
   endif()
   add_test(NAME open.case.${case} ${when} COMMAND ${VPLC_ISOLATE} ${run_case} ${case})
   set_tests_properties(
-    open.case.${case} PROPERTIES RESOURCE_GROUPS 2,cpus:1 TIMEOUT 900 COST 30 SKIP_RETURN_CODE 77
-    LABELS "real;slow;extended"
+    open.case.${case} PROPERTIES RESOURCE_GROUPS ${cpus},cpus:1 TIMEOUT 900 COST 30
+    SKIP_RETURN_CODE 77 LABELS "real;slow;extended"
     ENVIRONMENT "VPLC=$<TARGET_FILE:vplc>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/e2e")
 endforeach()

@@ -5,6 +5,7 @@
 
 A script exits with 1 if it has seen its bug, with 0 if it has not, and with 2 if it could not set
 its plant up. Its last line says what it saw. A script with no row in bugs.py must pass.
+Given `--control` after the program, most scripts leave their trigger out, and then pass.
 """
 
 import os

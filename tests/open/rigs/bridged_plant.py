@@ -7,13 +7,21 @@ import csv
 import http.client
 import json
 import os
+import selectors
 import shutil
 import signal
+import socket
 import ssl
+import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+
+from own_network import enter_own_network
+
+enter_own_network()
 
 
 NET, NET_B = "10.77.0.", "10.77.1."
@@ -371,3 +379,81 @@ def controller(name, period, number, keys="", segments=(['"16/16"'],), program=N
 
 def link(source, target, keys=""):
     return '[[link]]\nfrom = "%s"\nto = "%s"\n%s\n' % (source, target, keys)
+
+
+class Devices:
+    """Mock Modbus devices at ports 5020 and up, with no watchdog of their own. `writes` has (time,
+    port, sender, registers, unit). `inputs(port)` gives the input registers. They answer nothing
+    before `busy_until`, and nothing for `dead_units`.
+    """
+
+    def __init__(self, plant, count=1, inputs=lambda port: [0]):
+        self.writes, self.reads, self.inputs, self.watch = (
+            [],
+            [],
+            inputs,
+            selectors.DefaultSelector(),
+        )
+        for port in range(5020, 5020 + count):
+            self.watch.register(
+                socket.create_server((plant.ip("devices"), port)),
+                selectors.EVENT_READ,
+                (port, None, None),
+            )
+        self.busy_until, self.dead_units = 0, set()
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def outputs(self, port=5020):
+        return next((w[3] for w in reversed(self.writes) if w[1] == port), None)
+
+    def serve(self):
+        held = {}
+        while True:
+            for key, _ in self.watch.select():
+                time.sleep(max(0, self.busy_until - now()))
+                port, peer, unread = key.data
+                if peer is None:
+                    client, address = key.fileobj.accept()
+                    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    self.watch.register(
+                        client, selectors.EVENT_READ, (port, address[0], bytearray())
+                    )
+                    continue
+                try:
+                    data = key.fileobj.recv(4096)
+                    if not data:
+                        raise OSError
+                    unread += data
+                    while len(unread) >= 8 and len(unread) >= 6 + unread[5]:
+                        frame = bytes(unread[: 6 + unread[5]])
+                        del unread[: len(frame)]
+                        if frame[6] in self.dead_units:
+                            continue
+                        function, size, answer = (
+                            frame[7],
+                            struct.unpack(">H", frame[10:12])[0],
+                            frame[7:12],
+                        )
+                        if function in (3, 4):
+                            words = list(held.get(port, []) if function == 3 else self.inputs(port))
+                            self.reads.append((now(), port, peer, words))
+                            answer = bytes([function, 2 * size]) + struct.pack(
+                                ">%dH" % size, *(words + [0] * size)[:size]
+                            )
+                        elif function == 16:
+                            held[port] = struct.unpack(">%dH" % size, frame[13:])
+                            self.writes.append((now(), port, peer, held[port], frame[6]))
+                        key.fileobj.send(
+                            frame[:4] + struct.pack(">HB", len(answer) + 1, frame[6]) + answer
+                        )
+                except OSError:
+                    self.watch.unregister(key.fileobj)
+                    key.fileobj.close()
+
+
+def modbus(port=5020, reads=1, writes=2, keys=""):
+    return (
+        'modbus = { address = "%s50:%d", read = { table = "input_registers", first = 0, count = %d'
+        ' }, write = { table = "holding_registers", first = 0, count = %d }, watchdog_register ='
+        ' "none"%s }' % (NET, port, reads, writes, keys)
+    )

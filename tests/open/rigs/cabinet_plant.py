@@ -22,6 +22,12 @@ import sys
 import tempfile
 import time
 
+from own_network import enter_own_network
+
+# As a program, this is a mock in a network that its rig has made.
+if __name__ != "__main__":
+    enter_own_network()
+
 
 CONTROL = "--control" in sys.argv
 now = time.monotonic
@@ -359,6 +365,9 @@ class Plant:
         for name in names:
             self.procs.pop(name).wait()
 
+    def plug(self, name, *switches):
+        ip(*("link set %s-%s master %s" % (s, name, s) for s in switches))
+
     def drop(self, *rules):
         """From now on the switches drop just the frames that match one of these nft rules."""
         subprocess.run(
@@ -433,10 +442,77 @@ class Plant:
         with open("%s/%s.log" % (self.dir, name)) as f:
             return f.read()
 
+    def thread(self, host, name):
+        return next(tid for tid, each in self.threads(host).items() if each == name)
+
+    def threads(self, host):
+        folder = "/proc/%d/task/" % self.procs[host].pid
+        found = {}
+        for tid in os.listdir(folder):
+            try:
+                with open(folder + tid + "/comm") as f:
+                    found[int(tid)] = f.read().strip()
+            except OSError:
+                pass
+        return found
+
 
 # Takes a CPU from some threads, as a stalled virtual CPU or a thread of higher priority does. With
 # a port, it begins
 # just as a packet of outputs for that address has passed there.
+HOG = """
+import os, socket, sys, time
+cpu, seconds, port, address = int(sys.argv[2]), float(sys.argv[3]), *sys.argv[4:]
+before = {int(tid): os.sched_getaffinity(int(tid)) for tid in sys.argv[1].split()}
+for tid in before:
+    os.sched_setaffinity(tid, {cpu})
+os.sched_setaffinity(0, {cpu})
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
+time.sleep(0.05)
+if port:
+    import ctypes, struct
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
+    at, wanted = (30, int.from_bytes(socket.inet_aton(address), "big")) if "." in address else (2, int(address, 16))
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in (
+        (0x20, 0, 0, at), (0x15, 0, 1, wanted), (6, 0, 0, 99), (6, 0, 0, 0))))
+    tap.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 4, ctypes.addressof(code)))
+    tap.bind((port, 3))
+    tap.settimeout(2)
+    tap.recv(99)
+began = time.monotonic()
+while time.monotonic() < began + seconds:
+    pass
+for tid, cpus in before.items():
+    os.sched_setaffinity(tid, cpus)
+print(began, flush=True)
+os._exit(0)
+"""  # noqa: E501
+
+
+def starve(tids, cpu, seconds, port="", address=""):
+    """Gives the time at which it began."""
+    done = subprocess.run(
+        [
+            sys.executable,
+            "-c",
+            HOG,
+            " ".join(map(str, tids)),
+            str(cpu),
+            str(seconds),
+            port,
+            address,
+        ],
+        capture_output=True,
+        text=True,
+    )
+    return float(done.stdout) if done.returncode == 0 else None
+
+
+def spare_cpu():
+    """From now on this process and its children keep off it."""
+    *others, cpu = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, others or give_up("it needs two CPUs"))
+    return cpu
 
 
 def age(event):

@@ -18,6 +18,12 @@ import sys
 import tempfile
 import time
 
+from own_network import enter_own_network
+
+# As a program, this is a mock in a network that its rig has made.
+if __name__ != "__main__":
+    enter_own_network()
+
 
 NET = "10.77.0."
 SERVICES = {

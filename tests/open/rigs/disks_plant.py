@@ -16,6 +16,10 @@ import tempfile
 import time
 import traceback
 
+from own_network import enter_own_network
+
+enter_own_network()
+
 
 NETS = ["10.77.0.", "10.77.1."]
 OWN = {"client": 1, "etcd": 3}
@@ -323,21 +327,6 @@ class Plant:
 
     def mount(self, h):
         sh("mount", "-o", "loop,noinit_itable", self.path(h + ".pool/img"), self.path(h))
-
-    def fill_disk(self, h, full=True):
-        filler = self.path(h, "filler")
-        if not full:
-            return os.remove(filler)
-        sh("fallocate", "-l", "200M", filler, check=False)
-        sh(
-            "dd",
-            "if=/dev/zero",
-            "of=" + filler,
-            "bs=4k",
-            "oflag=append",
-            "conv=notrunc",
-            check=False,
-        )
 
     def hang_disk(self, h, hung=True):
         if os.path.ismount(self.path(h)):

@@ -12,8 +12,11 @@ import sys
 import tempfile
 import time
 import traceback
-import urllib.error
 import urllib.request
+
+from own_network import enter_own_network
+
+enter_own_network()
 
 
 CONTROL = "--control" in sys.argv
@@ -189,21 +192,6 @@ class Plant:
         self.save(at)
         return self.must("deploy", *words, at=at, **options)
 
-    def api(self, method, path, body=None, host="a", token="keys/operate.token"):
-        request = urllib.request.Request(
-            f"http://{self.hosts[host]['address']}/v1/{path}",
-            method=method,
-            data=None if body is None else body.encode(),
-            headers={"Authorization": "Bearer " + self.get(token).strip()},
-        )
-        try:
-            with OPENER.open(request, timeout=20) as answer:
-                return answer.status, answer.read().decode()
-        except urllib.error.HTTPError as error:
-            return error.code, error.read().decode()
-        except OSError as error:
-            return 0, str(error)
-
     def spawn(self, name, *words, at=None, env={}):
         with open(f"{self.dir}/{name}.log", "a") as log:
             self.procs[name] = subprocess.Popen(
@@ -303,10 +291,6 @@ class Plant:
     def kill(self, *names):
         self.signal(signal.SIGSTOP, *names)
         self.signal(signal.SIGKILL, *names)
-        self.reap(*names)
-
-    def stop(self, *names):
-        self.signal(signal.SIGTERM, *names)
         self.reap(*names)
 
     def reap(self, *names):

@@ -4,11 +4,17 @@ import json
 import os
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 import traceback
+
+from own_network import enter_own_network
+
+enter_own_network()
 
 
 CONTROL = "--control" in sys.argv
@@ -402,3 +408,40 @@ def main(test):
         sys.exit(2)
     print(f"expected {expected}; got {' '.join(str(got).split())}")
     sys.exit(0 if right else 1)
+
+
+def expose_setpoint(plant):
+    plant.tail += (
+        '\n[modbus_server]\nport = 1502\n\n[[expose]]\ntag = "k0.Setpoint"\nregister = 0\nas ='
+        ' "INT"\nwritable = true\nstop_value = "none"\n'
+    )
+
+
+class Panel:
+    """One Modbus TCP connection."""
+
+    def __init__(self, host, source):
+        self.source = source
+        self.socket = socket.create_connection(
+            (ip_of(host), 1502), timeout=6, source_address=(source, 0)
+        )
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+    def send(self, value):
+        self.socket.sendall(struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 0, value))
+
+    def answer(self):
+        """0 if it was made, or else the exception. None if there is no answer."""
+        try:
+            reply = self.socket.recv(64)
+        except OSError:
+            return None
+        return None if len(reply) < 9 else reply[8] if reply[7] & 0x80 else 0
+
+    def write(self, value):
+        self.send(value)
+        return self.answer()
+
+    def hold_up(self):
+        """Until `nft()`, the network loses its packets."""
+        nft(f"ip saddr {self.source}")

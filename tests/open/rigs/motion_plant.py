@@ -10,6 +10,10 @@ import tempfile
 import time
 import traceback
 
+from own_network import enter_own_network
+
+enter_own_network()
+
 
 CONTROL = "--control" in sys.argv
 VERBOSE = bool(os.environ.get("VERBOSE"))

@@ -10,6 +10,7 @@ import csv
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -17,6 +18,10 @@ import subprocess
 import sys
 import tempfile
 import time
+
+from own_network import enter_own_network
+
+enter_own_network()
 
 
 VPLC = os.path.abspath(sys.argv[1])
@@ -231,6 +236,13 @@ class Plant:
             % (chain("forward", rules), chain("input", desk), chain("output", desk)),
         )
 
+    def loss(self, percent, match=""):
+        return (
+            "ether type ip %s numgen random mod 10000 <= %d drop" % (match, percent * 100 - 1)
+            if percent
+            else ""
+        )
+
     def cut(self, ones, others):
         a, b = ("{ %s }" % ", ".join(self.ip(m) for m in side) for side in (ones, others))
         return "ip saddr %s ip daddr %s drop\nip saddr %s ip daddr %s drop" % (a, b, b, a)
@@ -243,6 +255,23 @@ class Plant:
         return collections.Counter(
             {row[0][1:]: int(row[2]) for row in rows if row[0][1:] in self.spaces}
         )
+
+    def offered(self):
+        """How many UDP and TCP packets the hosts have tried to send."""
+        total = collections.Counter()
+        for h in self.hosts:
+            lines = [line.split() for line in open("/proc/%d/net/snmp" % self.spaces[h].pid)]
+            table = {
+                keys[0] + k: int(v)
+                for keys, values in zip(lines[::2], lines[1::2])
+                for k, v in zip(keys[1:], values[1:])
+            }
+            total.update(
+                udp=table["Udp:OutDatagrams"] + table["Udp:SndbufErrors"],
+                tcp=table["Tcp:OutSegs"] + table["Tcp:RetransSegs"],
+                opens=table["Tcp:ActiveOpens"],
+            )
+        return total
 
     # Files and processes.
 
@@ -294,6 +323,14 @@ class Plant:
         self.start(*self.hosts)
         if not wait(self.is_whole, seconds, 0.5):
             give_up("the plant did not start: %s" % self.tally())
+
+    def freeze(self, *names):
+        for name in names:
+            self.procs[name].send_signal(signal.SIGSTOP)
+
+    def thaw(self, *names):
+        for name in names:
+            self.procs[name].send_signal(signal.SIGCONT)
 
     def kill(self, *names):
         for name in names:
@@ -349,6 +386,19 @@ class Plant:
             for line in self.cli("events", "--json", "--each").stdout.splitlines()
             if line.startswith("{")
         ]
+
+    def metrics(self, *hosts, timeout=8):
+        """The hosts' counters, summed by name."""
+        total = collections.Counter()
+        for h in hosts or self.hosts:
+            code, text = (
+                self.call(h, "GET", "/metrics", timeout=timeout) if h in self.procs else (0, "")
+            )
+            for name, value in re.findall(
+                r"^vplc_(\w+)(?:\{.*\})? (\S+)$", text if code == 200 else "", re.M
+            ):
+                total[name] += float(value)
+        return total
 
     def trace(self):
         """Ends the recording, and gives the rows of `vplc trace`, with `at` on the clock of now()."""  # noqa: E501

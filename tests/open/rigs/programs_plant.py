@@ -12,6 +12,10 @@ import time
 import traceback
 import urllib.parse
 
+from own_network import enter_own_network
+
+enter_own_network()
+
 
 CONTROL = "--control" in sys.argv
 VERBOSE = bool(os.environ.get("VERBOSE"))

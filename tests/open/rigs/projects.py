@@ -11,6 +11,10 @@ import sys
 import tempfile
 import time
 
+from own_network import enter_own_network
+
+enter_own_network()
+
 
 VPLC = os.path.abspath(sys.argv[1]) if len(sys.argv) > 1 else "vplc"
 CONTROL = "--control" in sys.argv

@@ -17,6 +17,10 @@ import threading
 import time
 import traceback
 
+from own_network import enter_own_network
+
+enter_own_network()
+
 
 NET = "127.0.7."
 MODBUS_PORT = 5020

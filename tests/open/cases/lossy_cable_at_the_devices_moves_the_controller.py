@@ -1,0 +1,34 @@
+"""The cable of eight Modbus devices loses 3% of its packets, for all hosts alike.
+
+No host is better than another, so the controller must stay where it is. The control loses nothing.
+"""
+
+
+from cabinet_plant import CONTROL, Plant, controller, give_up, modbus, verdict, wait
+
+
+with Plant(controller() + "".join(modbus(k, 'watchdog = "1s"') for k in range(8)), "m" * 8) as p:
+    p.up()
+    p.runs(0) or give_up("the devices do not run")
+    p.drop(
+        *(
+            []
+            if CONTROL
+            else [
+                '%s "io-cab" ether type ip numgen random mod 100 < 3' % way
+                for way in ("iifname", "oifname")
+            ]
+        )
+    )
+    primaries = [p.primary()]
+
+    def has_moved_thrice():
+        if (primary := p.primary()) not in (None, primaries[-1]):
+            primaries.append(primary)
+        return len(primaries) > 3
+
+    verdict(
+        wait(has_moved_thrice, 30, 0.3),
+        "a controller that stays",
+        "%d moves" % (len(primaries) - 1),
+    )
