@@ -29,6 +29,7 @@
 #include "os/clock.hpp"
 #include "os/log.hpp"
 #include "os/memory.hpp"
+#include "os/spare_memory.hpp"
 #include "plant/description/link_rings.hpp"
 #include "plant/description/stand_in.hpp"
 #include "plant/description/stop_values.hpp"
@@ -924,6 +925,10 @@ std::map<std::string, Target> Installer::targets_in(const Revision& revision) co
       changed.push_back(index);
     }
   }
+  // A heap never shrinks, so a program that is then refused would keep the last of the memory.
+  constexpr std::uint64_t kScarceBytes = 256U << 20;
+  std::optional<os::MappedBlocks> mapped;
+  if (!changed.empty() && os::spare_memory() < kScarceBytes) mapped.emplace();
   for (const auto& [name, loaded] : compile(*now, revision, changed, folder_)) {
     targets.at(name).loaded = loaded;
     targets.at(name).edition = host::edition_of(loaded).id;
