@@ -871,6 +871,14 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | The tests of forces, and `test_it_goes_back_with_etcd_only_once_the_hosts_have` | Stricter |
 | The simulator's operator starts a controller that came back stopped | Weaker in plants with clients. It starts each such controller once, whether or not that had a force, so a storm would miss a needless stop there. Plants with no clients still show one |
 | The auditor lets time go on in a wait for a standby | As strict as the new rule allows. It takes the scan's word that outputs are held, but bounds that by half a second or three periods in each epoch |
+### Stock devices
+
+| Change | Verdict |
+|---|---|
+| `OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried` has 300 refusals for 100, and its rig asks whichever host is the primary | As strict. The test is new in this release, and no assertion was dropped |
+| Both adapters of `Overheard` have `multicast` | As strict for multicast. That line no longer mixes the two kinds, which `RollCall` now does |
+| The simulated station stores a wide mask, where it had a mask of all ones | As strict. `NarrowMask` covers the other case |
+| `spec/periods` waits for the end of the leases that a copy has followed | As strict: its assertions are unchanged |
 
 ### Motion and Logix
 

@@ -16,8 +16,8 @@ Arriving inputs passed for proof that a connection was open and that its inputs 
 
 It costs each multicast adapter that has outputs one short TCP session a second, in the thread's leisure, and the adapter may count the refusals.
 The first build tripped the adapter 3 s after each takeover: a successor that hears multicast inputs had never needed to announce its address, so the answers went to the last primary. It now sends ARP before its first call.
-An adapter that answers nothing three times in a row trips. One that only has no room for a session does not, and is not called safe meanwhile.
-If the answer that opens a new connection is lost, that one passes for the old until it times out, after 10 s.
+An adapter that answers neither the call nor a ping three times in a row trips. One that [only has no room for a session](bugs/full-tcp-table-trips-a-multicast-adapter.md) does not. It has an alarm, and is not called safe meanwhile.
+If the answer that opens a new connection is lost, the adapter counts as in service until that connection times out, after 10 s. [No "duplicate" proves anything in that time](bugs/lost-grant-passes-for-the-old-connection.md), unless a takeover comes too, since a successor does not know of the lost answer.
 
 ## The age of inputs
 
@@ -34,3 +34,9 @@ So the primary serves the successor only once the removed one has had its safe v
 ## Batches on loopback
 
 A filter on `lo` would touch all of a machine's local traffic, and needs rights that a drill may lack. So each frame has its own call there. Devices beyond a card keep their batches. The cost on loopback was not measured.
+
+## What a soak with no standby flagged
+
+A soak with `standbys = 0` flagged outputs that went back or were old, and wrong counts of pulses. Release 0.8.0 gives all three too, and the checker was at fault.
+The outputs all came within 3 s of a `vplc resume`, which goes on from the last saved scan. The pulses came quicker than one in two periods, so the program's queue of them grew.
+With slower pulses, 52 faults left one wrong count, which was not traced.

@@ -9,6 +9,7 @@ sends inputs a fifth late, and "port-2222" sends them from that port. With "runs
 says "run" in only one answer, which it logs, and with "mute" in none. With "multicast" it
 can send its inputs to a group, and SIGURG then sets their top bit for two packets. SIGUSR2 lets the
 connection time out while another scanner has one to the same inputs, so that those go on.
+With "hangs-up" it then opens the next connection, but ends the session without saying so.
 """
 
 import asyncio
@@ -69,10 +70,11 @@ class Adapter:
                 if to_group and status == [0x100]:
                     self.log("still open")
                 return struct.pack(f"<BB{len(status)}H8s2x", 1, len(status), *status, triad)
-        self.owner, self.taken, self.sent, self.runs = (peer, triad), None, 2**32 - 50, False
+        self.owner, self.taken, self.runs = (peer, triad), None, False
         self.group = "239.192.1." + self.ip.rpartition(".")[2] if to_group else None
-        input_id = random.getrandbits(32) if to_group else input_id
-        self.input_id, self.output_id = input_id, random.getrandbits(32)
+        if not self.is_shared:
+            self.input_id, self.sent = random.getrandbits(32) if to_group else input_id, 2**32 - 50
+        self.output_id = random.getrandbits(32)
         self.timeout = (4 << multiplier) * rpi / 1e6
         self.ends_at = time.monotonic() + max(self.timeout, 10)
         if self.is_shared:
@@ -80,7 +82,7 @@ class Adapter:
         self.producer = asyncio.create_task(
             self.produce(rpi / 1e6 * (1.2 if "slow-timer" in QUIRKS else 1)))
         self.log("opened", originator=peer, config=list(path[10:]), timeout=self.timeout)
-        return struct.pack("<2xII8sII2x", self.output_id, input_id, triad, rpi, rpi)
+        return struct.pack("<2xII8sII2x", self.output_id, self.input_id, triad, rpi, rpi)
 
     def close(self, request, peer):
         if self.owner != (peer, request[2:10]):
@@ -156,6 +158,8 @@ class Adapter:
                     answer = service(data[22:], writer.get_extra_info("peername")[0])
                     data = data[:14] + struct.pack("<HH", len(answer) + 2, data[16] | 0x80) + answer
                     if service == self.open and answer[0] == 0 and self.group:
+                        if self.is_shared and "hangs-up" in QUIRKS:
+                            return writer.close()
                         data = data[:6] + b"\3" + data[7:] + struct.pack("<HH", 0x8001, 16)
                         data += struct.pack(">HH4s8x", 2, 2222, socket.inet_aton(self.group))
                 writer.write(struct.pack("<HHI4x12s", command, len(data), 77, context) + data)

@@ -12,14 +12,14 @@ using device::Writing;
 
 constexpr Duration kReopenAfter = 200ms;
 constexpr Duration kPatienceForFirstInputs = 2s;
-/// An adapter waits at least so long for a connection's first packet.
-constexpr Duration kFirstTimeout = 10s;
 constexpr int kReadingsToReturn = 3;
 /// One may be lost.
 constexpr int kSafePackets = 2;
 /// Under one scan's lease it sends at most this many packets more than that has whole RPIs.
 constexpr int kMostEarlyPackets = 3;
 constexpr int kInputsPerWatchdog = 3;
+constexpr const char* kHasNoSession =
+    "in ALARM: it has no TCP session free, so it cannot be asked whether it gets its outputs";
 
 }  // namespace
 
@@ -312,10 +312,12 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
 }
 
 void Driver::tell_of_service(Instant now) {
-  const bool is_well = !link_->lag.is_late() && proof_.is_proven();
+  const bool is_unasked = roll_call_ && roll_call_->is_in_vain();
+  const bool is_well = !link_->lag.is_late() && proof_.is_proven() && !is_unasked;
   if (std::exchange(link_->is_settled, is_well) && is_well) return;
-  const std::string state =
-      link_->lag.is_late() ? std::string("absent: ") + QueueWatch::kQueued : proof_.state(now);
+  const std::string state = link_->lag.is_late() ? std::string("absent: ") + QueueWatch::kQueued
+                            : is_unasked && !proof_.keeps_out() ? kHasNoSession
+                                                                : proof_.state(now);
   if (!state.empty()) listener_.on_state(state);
 }
 

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "device/enip/ping.hpp"
 #include "device/enip/session.hpp"
 #include "device/enip/station.hpp"
 
@@ -21,11 +22,14 @@ class RollCall {
   void want(Instant time) { wanted_at_ = time; }
   void await(device::Waits& waits) const;
   /// Gives the adapter's answer if it has opened a new connection, since the old one had ended.
-  /// Throws std::runtime_error if another scanner owns it, or it has long answered nothing.
+  /// Throws std::runtime_error if another scanner owns it, or it has long answered neither a call
+  /// nor a ping.
   std::optional<Reply> step(device::Waits& waits, Instant lease, Instant now);
 
   /// The connection was open at that time.
   [[nodiscard]] Instant open_at() const { return open_at_; }
+  /// The adapter is there, but the last few calls have not shown whether the connection is open.
+  [[nodiscard]] bool is_in_vain() const;
   /// As Session::quickest, of the last call.
   [[nodiscard]] Duration quickest() const { return quickest_; }
 
@@ -39,12 +43,17 @@ class RollCall {
   const Station::User& station_;
   const Terms& terms_;
   std::optional<Session> session_;
+  /// While calls get no answer. An adapter whose TCP table is full may ignore a further client.
+  std::optional<Ping> ping_;
   Instant asked_at_;
   Instant wanted_at_ = kNever;
   Instant open_at_ = Instant::min();
+  /// Until then a duplicate may be another connection, opened by a call whose answer was lost.
+  Instant doubted_until_ = Instant::min();
   Duration quickest_{};
-  /// Calls in a row.
+  /// Calls in a row that got no word from the adapter, and calls in a row that got no "duplicate".
   int unanswered_ = 0;
+  int unconfirmed_ = 0;
 };
 
 }  // namespace vplc::enip

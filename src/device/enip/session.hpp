@@ -6,6 +6,9 @@
 
 namespace vplc::enip {
 
+/// An adapter waits at least so long for a connection's first packet.
+constexpr Duration kFirstTimeout = std::chrono::seconds(10);
+
 /// A TCP connection that lasts only until a class 1 connection is opened or closed. So an adapter
 /// that cannot do without it fails at commissioning, and not at the first takeover.
 class Session {
@@ -22,6 +25,10 @@ class Session {
   Reply step(device::Waits& waits, Instant now, Instant lease);
   /// The shortest time that the adapter has taken to answer.
   [[nodiscard]] Duration quickest() const { return quickest_; }
+  /// Its Forward_Open has left, so the adapter may have opened a connection.
+  [[nodiscard]] bool has_asked_to_open() const {
+    return awaited_ == Reply::opened && request_.empty();
+  }
 
  private:
   [[nodiscard]] Reply receive();
