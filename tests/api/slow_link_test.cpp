@@ -55,7 +55,7 @@ TEST_F(SlowLink, APageOfTheHistoryThatTakesSecondsArrives) {
     return HttpResponse{.body = page.substr(0, 1), .stream = stream};
   });
   history::History own(plant_.hosts[0]);
-  const auto plant = std::make_shared<const plant::Plant>(plant_);
+  auto plant = std::make_shared<const plant::Plant>(plant_);
   const std::jthread copier = keep_copying(
       own, [&] { return plant; }, [](const history::Neighbours&, bool) {});
   EXPECT_TRUE(eventually(

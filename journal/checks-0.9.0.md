@@ -1,0 +1,41 @@
+# Checks on the way to 0.9.0
+
+This keeps the figures of the fixes, and every check that failed.
+
+## What the first fixes cost the reference plant
+
+Each row is `vplc drill --duration 40s --kills 6` on the reference load. The two builds took turns on a 32-core virtual machine that ran nothing else. No run had a wrong output, a wrong order or a lost count.
+
+| Build | Longest gap at 2, 10 and 100 ms | Trips | Takeovers with no fault | Overhead at 2 ms, in µs |
+|---|---|--:|--:|--:|
+| 0.8.0 | 2.43, 1.62, 1.07 | 28 | 233 | 45.4 |
+| c25a942d | 1.68, 1.27, 1.05 | 0 | 111 | 43.7 |
+| 0.8.0 | 1.66, 1.64, 1.05 | 0 | 165 | 44.6 |
+| c25a942d | 1.94, 2.29, 1.05 | 70 | 226 | 45.3 |
+| 0.8.0 | 1.75, 1.50, 1.05 | 0 | 125 | 44.6 |
+| c25a942d | 2.23, 1.66, 1.05 | 30 | 179 | 40.5 |
+
+That build has the first fixes of members, revisions, values and motion. The next has those of buttons, devices and [crowded networks](crowding.md) too, and ran on another such machine.
+
+| Build | Longest gap at 2, 10 and 100 ms | Trips | Takeovers with no fault | Overhead at 2 ms, in µs |
+|---|---|--:|--:|--:|
+| 0.8.0 | 1.82, 1.77, 1.05 | 0 | 369 | 43.4 |
+| 20967f06 | 1.54, 1.41, 1.16 | 0 | 103 | 41.9 |
+| 0.8.0 | 1.58, 1.30, 1.06 | 0 | 93 | 37.3 |
+| 20967f06 | 1.63, 1.61, 1.11 | 0 | 104 | 40.3 |
+| 0.8.0 | 2.00, 2.01, 1.07 | 13 | 175 | 39.2 |
+| 20967f06 | 1.60, 1.62, 1.13 | 0 | 126 | 39.2 |
+
+The median overhead is 1.03 times that of 0.8.0, which is within its range.
+**The gap at 100 ms got worse in all three runs, from at most 1.07 periods to at most 1.16.** It is not traced. The likely cause is that a lane which has seen a late answer holds records for up to 15% of a period.
+
+## Checks that failed
+
+| Commit | Check | Cause |
+|---|---|---|
+| b2bc4833 | Lint | Three files that clang-tidy refused, names of deleted tests in the journal, and an open bug with no known issue |
+| b2bc4833 | Two tests of `LinkedVariable` | Their fixture named no variable for its inlet |
+| b2bc4833 | Two tests of what 0.5.0 stored | Its data folders were taken for another host's |
+| b2bc4833 | One test each of `test_lost_revisions` and `test_unattended` | The new rules for old disks and for restarts. See [the changed tests](changed-tests.md) |
+| d95f1b5c | The build | A fuzzer lacked a new argument |
+| 28d50eeb | Lint | One finding of clang-tidy in a test |
