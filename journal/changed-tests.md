@@ -891,6 +891,13 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `ACopyMayNotLeaveAStatedMember` became `ACopyFindsStatedMembersAsTheirAddressesLie` | As strict. The copy that is no longer refused has its value checked, and a gap is still refused |
 | A tester's script gives `--accept-loss` to a deploy that takes a drive from its axis | As strict. Only its set-up differs |
 
+### Narrow, lossy and slow networks
+
+| Change | Verdict |
+|---|---|
+| The simulator's network can limit a cable's packets | As strict. A cable with no limit delays and drops as before |
+| `LostFramesTripNothingWhileOtherLinesLoseAnswers` also runs all lines in one round, and loses two frames with no lead-in | Stricter than its first version, which no release had. Three lost frames still get a lead-in of ten periods |
+
 ### Levels, revisions and pulls
 
 | Change | Verdict |

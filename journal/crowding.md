@@ -27,7 +27,7 @@ Each row adds to the one above. The figures are for three hosts, 3 s after an ou
 
 1. **Errands** are surveys, reports, greetings and what passes between a primary and a learner. A lane may send 16 datagrams of nothing but errands at once, and about seven in each period. Beyond that they wait for the next datagram to their peer, for at most 15% of a period or 15 ms.
 2. **A late answer** from another host, which no stall explains, makes the lane take the network for crowded for 30 periods. Then all its datagrams to hosts are charged and held in that way, except those with a step of a claim. Frames to couplers are never held. Each seat earns the lane one recruit in 30 periods and one question in 10, and a learner has two more periods to answer.
-3. A lane with fewer than eight seats is left alone.
+3. A lane with fewer than eight seats is left alone. So are [a line that waits for a standby, and the copies of a host that is leaving](bugs/ration-stops-lines-that-need-a-standby.md).
 
 In 30 runs of an outage, a death, a return, a cut and a start, the last trip came within a second of the fault's end. All controllers had their standbys again within 9 s.
 

@@ -109,7 +109,9 @@ class Context {
     if constexpr (requires { message.seating; })
       message.seating = {spec.seats[spec.seat].host, members.layout(), membership()};
     // An empty seat has no address. That of a host whose name has none is only a port.
-    if (address_of(seat).ip != 0) services.outbox.post(seat_channels_[seat], spec.id, message);
+    if (address_of(seat).ip == 0) return;
+    // Where no scan runs without a standby, the outputs wait for surveys and fills too.
+    services.outbox.post(seat_channels_[seat], spec.id, message, spec.stop_on_standby_loss);
   }
 
   template <typename Message>

@@ -57,5 +57,46 @@ TEST(BadNetwork, AStandbyInARackThatIsBeingCutOffLeavesTheLineToTheOthers) {
   }
 }
 
+/// Answers between the hosts come late for a moment, so that every lane rations its recruits.
+void make_crowded(Scenario& plant) {
+  World& world = plant.world;
+  for (std::uint32_t i = 0; i < plant.shape.hosts; ++i) {
+    world.network().impair({.affects = world.between_hosts(i, (i + 1) % plant.shape.hosts),
+                            .until = world.now() + 100ms,
+                            .least_delay = 20ms,
+                            .most_delay = 20ms});
+    world.run_for(200ms);
+  }
+}
+
+TEST(BadNetwork, TheRationHoldsUpNoLineThatNeedsAStandby) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant({.controllers = 30,
+                    .couplers = 1,
+                    .period = 100ms,
+                    .clients = 0,
+                    .stop_on_standby_loss = true},
+                   seed);
+    plant.world.excuse_deadlines();
+    make_crowded(plant);
+    plant.host(0).crash();
+    plant.run_periods(5);
+    EXPECT_TRUE(plant.world.all_healthy());
+  }
+}
+
+TEST(BadNetwork, TheRationHoldsUpNoHostThatLeaves) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant({.controllers = 60, .couplers = 1, .period = 100ms, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    make_crowded(plant);
+    plant.host(0).set_presence(replica::Presence::shutting_down);
+    plant.world.run_for(2s);
+    EXPECT_TRUE(plant.host(0).vacated());
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -25,8 +25,10 @@ class Outbox {
   ChannelIndex channel(Address destination, std::uint32_t key_name, const Key& key, Random& random);
   void rekey(std::uint32_t key_name, const Key& key);
 
+  /// A `pressing` message is never held back.
   template <typename Message>
-  void post(ChannelIndex channel, std::uint32_t controller, const Message& message) {
+  void post(ChannelIndex channel, std::uint32_t controller, const Message& message,
+            bool pressing = false) {
     if (!channels_[channel].waiting.empty()) [[unlikely]]
       take_waiting(channel);
     std::size_t index = channels_[channel].open_datagram;
@@ -34,8 +36,8 @@ class Outbox {
       index = start_datagram(channel);
       VPLC_INVARIANT(append(index, controller, message));
     }
-    if (!is_errand(message)) only_errands_ &= ~bit(index);
-    if constexpr (kIsOfClaim<Message>) may_wait_ &= ~bit(index);
+    if (pressing || !is_errand(message)) only_errands_ &= ~bit(index);
+    if (pressing || kIsOfClaim<Message>) may_wait_ &= ~bit(index);
   }
 
   /// Sends an empty datagram in a later protocol, which every release answers with an alarm.
@@ -103,7 +105,7 @@ class Outbox {
   std::size_t count_ = 0;
   /// The datagrams of the batch that hold only errands.
   std::uint64_t only_errands_ = 0;
-  /// Those that hold no step of a claim.
+  /// Those that hold nothing pressing, and no step of a claim.
   std::uint64_t may_wait_ = 0;
   bool is_crowded_ = false;
   schedule::ErrandBudget errand_budget_;

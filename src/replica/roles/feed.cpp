@@ -227,8 +227,9 @@ void Feed::poll(Instant drained, bool awaited) {
   fail_trial();
   // The last fragment draws an Ack that says what else is missing.
   const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
+  const bool is_pressing = paired() || copy_->context.spec.stop_on_standby_loss;
   if (is_record ? copy_->context.services.spare_effort.spend(1)
-                : paired() || copy_->context.may_ask(1, now)) {
+                : is_pressing || copy_->context.may_ask(1, now)) {
     send_fragment(std::max<int>(transfer_.fragments, 1) - 1, now);
     copy_->note(Milestone::resent);
   }

@@ -152,7 +152,14 @@ void Recruiter::drop_unfit_learners(Instant now) {
   }
 }
 
+bool Recruiter::is_pressed() const {
+  const Planner::Others known = others();
+  return (copy_.context.spec.stop_on_standby_loss && group_.size() == 0) ||
+         copy_.planner.leaving() || (known.leaving & known.standbys) != 0;
+}
+
 bool Recruiter::may_move(Instant now) {
+  if (is_pressed()) return true;
   schedule::Crowding& crowding = copy_.context.services.crowding;
   const Duration period = copy_.context.timing.period;
   const bool is_needed = group_.size() < wanted() || copy_.planner.is_urgent(others());
@@ -296,7 +303,7 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
     // Slow scans would keep the place vacant for seconds.
     const Instant again_at = learner->spoke_at() + copy_.context.timing.trial_interval;
     if (learner->silent_since() == kNever && has_come(again_at, now) &&
-        copy_.context.may_ask(1, now))
+        (is_pressed() || copy_.context.may_ask(1, now)))
       learner->greet(now);
     return;
   }
@@ -318,7 +325,7 @@ void Recruiter::ask_seats(const Planner::Others& known, Duration interval, Insta
   const std::uint64_t seats = copy_.planner.prospects(known);
   // Where there is nobody else to ask, the time that passes ends a stopping host's search.
   if (seats == 0 && context.other_seats() != 0) return;
-  if (!context.may_ask(std::popcount(seats), now)) return;
+  if (!is_pressed() && !context.may_ask(std::popcount(seats), now)) return;
   copy_.planner.survey(seats, copy_.ledger().edition, interval);
   const Duration rest = std::min(context.timing.period * kScansPerSurvey, kLongestSurveyInterval);
   if (rest > kSurveyInterval) ask_at_ = now + context.services.about(rest);

@@ -35,6 +35,8 @@ class Recruiter {
   [[nodiscard]] bool narrowing(Instant now) const { return now < narrow_until_; }
 
  private:
+  /// The outputs wait for a standby, or a copy's host is leaving. No ration then applies.
+  [[nodiscard]] bool is_pressed() const;
   [[nodiscard]] Planner::Others others() const;
   [[nodiscard]] std::size_t wanted() const;
   [[nodiscard]] bool is_closed(SeatIndex seat) const;
