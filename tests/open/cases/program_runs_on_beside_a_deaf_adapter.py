@@ -9,7 +9,7 @@ import time
 from cabinet_plant import CONTROL, Plant, adapter, controller, give_up, ip_of, verdict
 
 
-with Plant(controller() + adapter(0, 'watchdog = "1s"'), "e") as p:
+with Plant(controller() + adapter(0, 'watchdog = "1s"', status=False), "e") as p:
     p.up()
     p.runs(0) or give_up("the adapter does not run")
     p.drop(
