@@ -39,3 +39,7 @@ The median overhead is 1.03 times that of 0.8.0, which is within its range.
 | b2bc4833 | One test each of `test_lost_revisions` and `test_unattended` | The new rules for old disks and for restarts. See [the changed tests](changed-tests.md) |
 | d95f1b5c | The build | A fuzzer lacked a new argument |
 | 28d50eeb | Lint | One finding of clang-tidy in a test |
+| 28d50eeb | `SlotTest.ASaveThatRacesTheWriterIsNeverStoredInPart`, with the sanitizers | The store added the times of a ledger of filler bytes, which overflowed |
+| 28d50eeb | `ShortageTest`, 10 times in 24 on busy CPUs, for a model tester | A host that had refused a program used up the rest of its memory |
+
+Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. That is not mended.

@@ -106,8 +106,10 @@ void encode_ledger(const Ledger& ledger, Bytes& record) {
   };
   for_each_number(ledger, append);
   append(kWritesTag, ledger.writes);
-  const bool has_presses =
-      ledger.presses.count != 0 && ledger.presses.is_kept_up_at(ledger.clock());
+  // The count comes first, since the times of a damaged ledger may overflow.
+  const bool has_presses = ledger.presses.count != 0 &&
+                           ledger.presses.count <= replica::PressList::kRoom &&
+                           ledger.presses.is_kept_up_at(ledger.clock());
   append(kPressesTag, has_presses ? ledger.presses : replica::PressList());
 }
 
