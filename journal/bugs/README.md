@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 168
+## Open: 193
 
 ### Access
 
@@ -13,14 +13,17 @@
 - [Removed controllers stay in memory and in the log](removed-controllers-stay-in-the-log.md)
 - [Stalled host was found down](stalled-host-was-found-down.md)
 - [A `*` after a dot in a controller's name is no pattern](star-after-a-dot-matches-nothing.md)
+- [Two hosts that have both missed a growth take a revoked token](two-hosts-that-missed-a-growth-take-a-revoked-token.md)
 
 ### Clients
 
 - [A busy controller still answers some writes with 504](busy-controller-answers-some-writes-late.md)
+- [On a busy CPU, streams and SCADA's stops are late](busy-cpu-delays-streams.md)
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
 - [Any deploy holds up a panel's reads of a slow controller](deploy-holds-up-a-panels-reads.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
 - [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
+- [A panel's held-up repeat overwrites the third identical write](late-repeat-undoes-a-third-write.md)
 - [A lost controller delays OPC UA's new nodes](lost-controller-delays-opcua-nodes.md)
 - [Whoever reaches the Modbus port or the broker may write](modbus-and-mqtt-writes-need-no-token.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
@@ -45,22 +48,29 @@
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
+- [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
 - [A new variable starts with the value of one that was dropped](new-variable-gets-a-dropped-value.md)
 - [An old backup from an unfinished deploy is restored by position](old-backup-is-restored-by-position.md)
+- [A field of 0.8.0 follows a revision that the hosts ignore](old-field-follows-an-ignored-revision.md)
+- [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [Rare simulated histories that no fix has ended](rare-simulated-histories.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
 - [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
+- [After a rollback, an edit of the same lines is refused](rolled-back-change-needs-keep.md)
+- [Every start waits for a former period](start-waits-for-a-former-period.md)
 - [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Devices and fields
 
+- [An axis on a stock device hears of no reboot](axis-misses-a-stock-drives-reboot.md)
 - [An adapter's count of latched edges was off by two for a moment](count-of-edges-was-off-by-two.md)
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
 - [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
+- [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
 - [A field that misses a second change of period holds outputs long](field-holds-outputs-by-an-old-period.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
@@ -68,6 +78,7 @@
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
 - [If pings are blocked, late inputs count as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
+- [A lossy cable at the devices moves the controller again and again](lossy-devices-move-the-controller.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
@@ -81,8 +92,11 @@
 - [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
 - [The program runs on while an adapter or station gets no outputs](program-runs-on-beside-a-deaf-adapter.md)
 - [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
+- [A silent device that a deploy removes can stay on](removed-silent-device-stays-on.md)
 - [A controller that was stopped and then changed says that its outputs may be on](safe-outputs-raise-an-alarm.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
+- [Stalls of device threads in turn trip the devices](stalls-in-turn-trip-devices.md)
+- [A station gets another's connection and parameters](station-gets-anothers-parameters.md)
 - [A takeover loses a pulse on a stock device's latched input](takeover-loses-a-devices-pulse.md)
 - [The tests of the way need up to eight connections](tests-need-eight-connections.md)
 - [The hosts' own tests of the way trip Modbus devices](tests-of-the-way-trip-modbus-devices.md)
@@ -99,6 +113,7 @@
 
 ### Language
 
+- [An address that MEMCPY copies into an integer is not seen](address-in-a-copied-structure-is-not-seen.md)
 - [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
 - [A DIV block keeps EnableOut set after a division by 0](division-by-zero-keeps-enable-out.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
@@ -129,6 +144,7 @@
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
 - [A retained button that was forced stays on after a restart](forced-button-stays-on-after-a-restart.md)
 - [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
+- [A host does not start if its cache has no room for a program's code](full-cache-keeps-a-host-off.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [The log is as large as if every variable were retained](log-keeps-whole-images.md)
@@ -140,6 +156,7 @@
 - [A fault or a power cut leaves half a sliced run in retained values (partly open)](power-cut-leaves-half-a-run.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 - [A shorter period hides a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
+- [A shutdown does not bind a server that boots later](shutdown-binds-no-server-that-boots-later.md)
 
 ### Status and history
 
@@ -147,6 +164,7 @@
 - [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
 - [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
+- [Healing a rack takes minutes](healing-a-rack-takes-minutes.md)
 - [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
 - [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
@@ -157,8 +175,10 @@
 - [The page says both that a machine may be moving and that its outputs are safe](page-calls-unknown-outputs-safe.md)
 - [Seven smaller faults of the page](page-has-small-faults.md)
 - [A stop that could not make outputs safe looks like a success](page-shows-an-unsafe-stop-as-a-success.md)
+- [A station that needs over 10 s to get ready never connects](slow-station-never-connects.md)
 - [If one of two networks drops full packets, commands never change over](small-mtu-blinds-commands.md)
 - [A storm costs each host more history in a larger plant](storm-writes-more-history-in-a-larger-plant.md)
+- [A lost answer and a takeover end a station's alarms](takeover-ends-a-stations-alarms.md)
 
 ### Takeovers
 
@@ -187,17 +207,22 @@
 - [Open: another thread can share a lane's heap](lane-shares-its-heap.md)
 - [A line runs on while its only standby could not take over](line-runs-on-with-a-cut-off-standby.md)
 - [Long scans still cost a line in a cut](long-scans-and-one-standby.md)
+- [A lossy path to the couplers moves lines away and back without end](lossy-path-moves-lines-without-end.md)
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
 - [Multicast and the primary fail in one period](multicast-and-primary-fail-together.md)
 - [The reference load has hundreds of takeovers with no fault](needless-takeovers-at-full-load.md)
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
+- [`protected` can rest on a standby that cannot hear an adapter or pass a station's frames](protected-rests-on-a-deaf-standby.md)
+- [A second takeover soon after a shorter period freezes the devices](second-takeover-waits-for-an-ended-lease.md)
 - [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
 - [A primary whose port drops full packets wins against two sound standbys](small-mtu-stops-a-line.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
 - [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
+- [With no real-time priority, a stall begins a storm](stall-with-no-priority-begins-a-storm.md)
+- [A standby's or tie-breaker's death loses latched pulses](standbys-death-loses-pulses.md)
 - [A takeover of slow controllers makes them stale](takeover-makes-slow-controllers-stale.md)
 - [A takeover resends a whole table, and its receivers halt](takeover-resends-a-large-link.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
@@ -208,7 +233,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 963
+## Closed: 979
 
 ### Access
 
@@ -420,7 +445,6 @@
 - [A device that a deploy adds loses its `word_order`](added-device-loses-its-word-order.md)
 - [Adding a host ended the run of every stopped controller](added-host-ends-stopped-run.md)
 - [An address in a `DWORD` overwrites another variable after a deploy](address-in-an-integer.md)
-- [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
 - [Axes go on after a time with no scan](axes-go-on-after-a-gap.md)
 - [An axis relies on inputs that have no address](axis-reads-inputs-with-no-address.md)
 - [`vplc backup --all` saved an old plant with status 0, and nothing at all without etcd](backup-all-goes-by-the-archive-alone.md)
@@ -534,6 +558,7 @@
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
 - [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [After `operate.token` was replaced, hosts with no gcc exited while etcd was down](new-token-voids-the-hosts-code.md)
+- [After the roll, no backup succeeds beside event tasks whose runs overlap](no-backup-beside-overlapping-events.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [A command of the earlier release took a committed plant back to the old rules](old-command-lowers-the-level.md)
@@ -557,8 +582,10 @@
 - [Deploys by 0.7.0 leave a folder's base wrong](pull-after-a-deploy-by-070.md)
 - [A pull believes the base of a bench or a rehearsal, and overwrites an edit](pull-believes-another-plants-base.md)
 - [In a folder from a backup, a pull of a newer EDS file breaks every command](pull-breaks-a-backups-folder.md)
+- [A pull goes by a revision that the hosts ignore](pull-goes-by-an-ignored-revision.md)
 - [A pull says nothing of a corrected GSDML file](pull-ignores-a-corrected-gsdml-file.md)
 - [A pull knows only the files that were compiled](pull-knows-only-compiled-files.md)
+- [A pull refuses its own merge, and a deploy an edit beside a change that was rolled back](pull-refuses-its-own-merge.md)
 - [A rebuild with etcd numbers couplers' places afresh](rebuild-with-etcd-renumbers-places.md)
 - [A plant that was rebuilt from a backup had a controller stopped](rebuilt-plant-begins-stopped.md)
 - [A rebuilt plant was lost if a deploy came before its first start](rebuilt-plant-is-lost-after-deploy.md)
@@ -566,6 +593,7 @@
 - [A recovery or a rebuild changed what programs meant](recovery-guesses-the-rules.md)
 - [Deploying an earlier version again blinded the flight recorder](redeployed-program-blinds-recorder.md)
 - [A backup that is too large first takes 200 MB](refused-backup-takes-memory.md)
+- [A host that refuses a program for lack of memory uses up what it has left](refused-program-uses-up-the-memory.md)
 - [Without etcd or a copy of the revision, `vplc rekey` could lock a host out](rekey-by-outdated-file.md)
 - [While etcd was down, `vplc rekey` could go by an outdated revision](rekey-by-outdated-revision.md)
 - [`vplc rekey` failed while etcd was down](rekey-needs-etcd.md)
@@ -595,6 +623,8 @@
 - [A restore spoils memory that is declared twice](restore-spoils-overlaid-values.md)
 - [A restore takes a list of numbers for the values of an enumeration](restore-takes-numbers-for-names.md)
 - [A restore takes a number for a variable that is none now](restore-takes-other-types.md)
+- [Restored timers gain the time for which the restore has waited](restore-that-waits-advances-timers.md)
+- [A restore that waits for a run undoes a later stop](restore-that-waits-undoes-a-stop.md)
 - [A controller that is added again at a standstill runs by itself](return-at-a-standstill-runs.md)
 - [A controller that was added again started from initial values on another host](returned-controller-begins-afresh.md)
 - [A returned host that was only a spare never vouched for a clean stop](returned-spare-never-vouches.md)
@@ -604,6 +634,7 @@
 - [A revocation during the holder's deploy left one host on a void revision](revocation-during-a-deploy.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
 - [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
+- [After a recovery, a rollback undoes two deploys and names one](rollback-goes-to-a-namesake.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
 - [Over a round trip of 56 ms, a new seat does not become a member](seat-never-joins-over-a-long-round-trip.md)
@@ -646,6 +677,7 @@
 ### Devices and fields
 
 - [Nothing proves an adapter's outputs, or the age of its inputs](adapters-outputs-are-unproven.md)
+- [An output number gets a value that neither of its two writers wrote](bit-test-mixes-two-writers-numbers.md)
 - [A busy port 2222 trips another controller's devices](busy-port-stalls-other-devices.md)
 - [Two changes of primary in a row trip a device](changes-of-primary-use-up-a-watchdog.md)
 - [A forward step of a field's clock tripped couplers](clock-step-trips-couplers.md)
@@ -676,6 +708,7 @@
 - [A field's device pauses for 48 periods after a trip](fields-device-pauses-after-a-trip.md)
 - [A primary or field writes on without its filter](filter-is-not-renewed.md)
 - [The kernel could deliver a field's last outputs late](frozen-field-resends-once.md)
+- [A full TCP table tripped a sound multicast adapter](full-tcp-table-trips-a-multicast-adapter.md)
 - [An adapter that holds its outputs is called safe on a new connection](holding-adapter-is-called-safe.md)
 - [A device that is added or removed never tries its second address](joining-device-keeps-its-first-address.md)
 - [A field with an empty folder unlocked `stay_safe` couplers](kb6-empty-field-folder-unlocks.md)
@@ -685,6 +718,7 @@
 - [A leftover learner left a cleanly stopped controller `lost`](leftover-learner-hides-clean-stop.md)
 - [A locked machine started when it returned to an earlier field](lock-is-lost-on-return-to-a-field.md)
 - [A lost Forward_Open keeps a line waiting for 5 s](lost-forward-open-costs-seconds.md)
+- [A connection whose grant was lost passed for the old one](lost-grant-passes-for-the-old-connection.md)
 - [One lost SYN in a drain trips a device](lost-handshake-trips-a-gateway.md)
 - [One lost input packet trips an adapter behind a field](lost-input-trips-an-adapter.md)
 - [One lost packet trips a Modbus device on Debian 12's kernel](lost-request-trips-on-older-kernels.md)
@@ -792,6 +826,7 @@
 - [A TwinCAT network of 50 boxes is refused](a-twincat-network-of-50-boxes-is-refused.md)
 - [An add-on instruction runs on after its fault](add-on-runs-on-after-its-fault.md)
 - [An address in a block's integer input leads to another variable](address-in-a-blocks-input.md)
+- [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
 - [An enumeration hid a variable](an-enumeration-hid-a-variable.md)
 - [An unwired Logix input keeps its saved value](an-unwired-logix-input-keeps-its-saved-value.md)
 - [An encoder that the program declares absolute forgets its wraps](assigned-absolute-encoder-forgets-its-wraps.md)
@@ -826,6 +861,7 @@
 - [In OpenPLC 4 a reset coil cuts off parallel coils](in-openplc-4-a-reset-coil-cuts-off-parallel-coils.md)
 - [In OpenPLC 4 a second block reads an old result](in-openplc-4-a-second-block-reads-an-old-result.md)
 - [A longer string given to a VAR_IN_OUT is read short, and cut](in-out-cuts-longer-string.md)
+- [What a program reads by `p\[i\]` is taken for an address](indexed-pointer-counts-as-an-address.md)
 - [A renumbered enumeration shifts an array that it indexes indirectly](indirect-index-shifts-an-array.md)
 - [After `ABS`, an infinite real converts to 0 or a negative time](infinite-magnitude-converts-to-zero.md)
 - [An inhibited Logix task left its motor on](inhibited-task-is-not-prescanned.md)
@@ -871,6 +907,7 @@
 - [An array of records kept nested BOOLs from the last changes](records-hide-nested-bools.md)
 - [A reference stays behind when its element moves](reference-stays-behind-its-element.md)
 - [A reference or pointer to a constant becomes NULL in a deploy](reference-to-a-constant-is-emptied.md)
+- [A host that has refused a program for lack of memory ends a moment later](refused-program-still-ends-a-host.md)
 - [A removed instance leaves its action on](removed-instance-leaves-its-action-on.md)
 - [A renamed base block or PROGRAM loses its `VAR_STAT`](renamed-base-loses-statics.md)
 - [A renamed block dropped its located and static variables](renamed-block-drops-outputs.md)
@@ -906,6 +943,7 @@
 
 - [A PROGRAM that is added to a receiver puts a held link back to `initial`](added-program-resets-a-held-link.md)
 - [A button that a link once took stays on](button-that-a-link-once-took-stays-on.md)
+- [The first deploy with new rules breaks the link of an array that an enumeration bounds](change-of-rules-breaks-a-named-link.md)
 - [Dead senders block drains](dead-senders-block-drains.md)
 - [A held link that is added in a stop is not waited for](held-link-added-in-a-stop.md)
 - [Held link runs on a declared value](held-link-runs-on-a-declared-value.md)
@@ -942,6 +980,7 @@
 - [With a clock that is behind, a resume said "saved 0.0 s ago", and did not name an empty disk](clock-behind-hides-loss-in-resume.md)
 - [A rebuilt plant with no `name` lacked its machine code](code-is-signed-for-a-folders-name.md)
 - [A confirmed press for a slow task is lost in a power cut](confirmed-press-is-lost-in-a-power-cut.md)
+- [A copy of the disks that is put back a second time starts the machine](copy-put-back-twice-runs.md)
 - [A cut-off host advised a forced resume of a running controller](cut-off-host-advises-force.md)
 - [Cycles repeated after a resume if the calendars had gone back](cycles-repeat-after-a-clock-is-set-back.md)
 - [Cycles begin again when a resume finds no state at all](cycles-repeat-after-all-state-is-lost.md)
@@ -1011,6 +1050,7 @@
 - [One slow or hung disk of three blocks every write and stop](one-slow-disk-blocks-writes.md)
 - [The question before a resume hid what is reset](page-resume-question.md)
 - [A program's folder took in vplc's own files](program-folder-takes-in-copies.md)
+- [A pull drops a new file if the other side has renamed its folder](pull-drops-a-new-file-of-a-renamed-folder.md)
 - [A change of period hides the replacement of one host of two](rebuild-hides-replacement.md)
 - [A renamed MC_Stop holds its axis for good](removed-block-keeps-its-axis.md)
 - [Removing a silent host can leave a confirmed write on one disk](removed-host-leaves-one-disk.md)
@@ -1160,6 +1200,7 @@
 - [Protected with a mute primary](protected-with-a-mute-primary.md)
 - [Protected without a tie breaker](protected-without-a-tie-breaker.md)
 - [Rack warning ends early](rack-warning-ends-early.md)
+- [The ration of recruits stops lines that need a standby, and outlasts a shutdown](ration-stops-lines-that-need-a-standby.md)
 - [The manual said that a released input always keeps its forced value](released-force-on-silent-input.md)
 - [A removed coupler kept its controller from starting](removed-coupler-refuses-a-start.md)
 - [Replacing a device's coupler deadlocked the deploy](replaced-coupler-deadlocks-deploy.md)
