@@ -857,6 +857,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | The simulator's operator starts a controller that came back stopped, if the plant has clients. `Levels.TheDisksKeepTheLevelWithoutTheRevision` has none | The same rule: its clients force tags at random |
 | `test_it_goes_back_with_etcd_only_once_the_hosts_have` must be refused a plain resume, and forces it | Stricter. It puts all disks back, which [the hosts now see](only-members-count.md) |
 
+`tests/open/cases/odd_values_in_connectors.py` expected a reference to give the value that it leads to. It now expects `bad_tag` and a refused read, and adds a reference in an instance and a write of a list. It no longer prints what MQTT had, which it never judged.
+
 ## 0.9.0, by second readers
 
 ### Stops, disks and waits for a standby

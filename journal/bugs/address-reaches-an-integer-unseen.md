@@ -7,4 +7,4 @@
 - **Cause.** Only a direct assignment was seen, only a first element's move counted, and only online.
 - **Fix.** The compiler follows each address through assignments, calls and pointers. Any change of layout then needs consent. So does a start or a restore, if such an integer is retained.
 - **Tests.** `OnlineChange.SeesAnAddressReachAnIntegerByAnyWay`, `AsksBeforeTheLastArrayGrowsUnderAnAddress` and `OnePlan.ARestoreAndAStartAskBeforeTheyBringBackAStaleAddress`.
-- **Left.** An address is not seen if `MEMCPY` copies it as part of a structure, or if a function reads it through a pointer of another type.
+- **See also** [addresses among copied bytes](address-in-a-copied-structure-is-not-seen.md).

@@ -31,10 +31,6 @@ Tag member_of(const Tag& whole, const st::Variable& field) {
   return st::make_tag(field, whole, whole.name + '.' + field.name);
 }
 
-bool is_packed(const st::Type& type) {
-  return type.fields != nullptr && type.fields->find(st::kPackedBits) != nullptr;
-}
-
 Tag bit_of(const Tag& whole, std::uint32_t number) {
   return part_of(whole,
                  is_packed(*whole.type) ? fmt::format("[{}]", number) : fmt::format(".{}", number),

@@ -214,6 +214,14 @@ class LinkedProgram final : public WrappedProgram {
 
 }  // namespace
 
+bool Outlet::is_unsent(ByteView image) const {
+  const auto is_zero = [&](const LinkEnd& place) {
+    return std::ranges::all_of(image.subspan(place.region.offset, place.region.size),
+                               [&](std::uint8_t byte) { return (byte & place.mask) == 0; });
+  };
+  return sent && is_zero(*sent) && is_zero(end);
+}
+
 const Outlet* Links::find_outlet(std::uint64_t key) const {
   const auto found = std::ranges::lower_bound(outlets, key, {}, &Outlet::key);
   return found != outlets.end() && found->key == key ? &*found : nullptr;

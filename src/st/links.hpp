@@ -22,6 +22,12 @@ struct Outlet {
   LinkEnd end;
   /// It offers another outlet's variable under a second key, and is no part of the program's id.
   bool is_alias = false;
+  /// If it is what a Logix message writes: the BOOL that the first such message sets.
+  std::optional<LinkEnd> sent;
+
+  /// No message has written it yet, so it has no value to give. One that is not 0 has been written,
+  /// by a client or by a program that had no such BOOL.
+  [[nodiscard]] bool is_unsent(ByteView image) const;
 };
 
 enum class InletState : std::uint8_t {

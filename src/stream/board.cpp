@@ -1,6 +1,7 @@
 #include "stream/board.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <unordered_map>
 #include <utility>
 
@@ -14,6 +15,18 @@ bool update(auto& field, auto& value) {
   if (field == value) return false;
   field = std::move(value);
   return true;
+}
+
+/// Reals count by their bits, so that 0.0 follows -0.0, and a NaN is no news after itself.
+bool update(Value& field, Value& value) {
+  const double* const before = std::get_if<double>(&field);
+  const double* const now = std::get_if<double>(&value);
+  const bool is_same =
+      before != nullptr && now != nullptr
+          ? std::bit_cast<std::uint64_t>(*before) == std::bit_cast<std::uint64_t>(*now)
+          : field == value;
+  if (!is_same) field = std::move(value);
+  return !is_same;
 }
 
 std::size_t weight_of(const Value& value) {

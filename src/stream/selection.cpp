@@ -10,6 +10,7 @@
 #include "host/spec.hpp"
 #include "os/clock.hpp"
 #include "replica/calls/shown_forces.hpp"
+#include "st/image/tags.hpp"
 #include "st/links.hpp"
 #include "stream/values.hpp"
 
@@ -67,9 +68,11 @@ void Selection::choose(const std::string& name) {
   try {
     chosen.tag =
         problems_ < kMostSuggestions ? program.find_tag(name) : program.find_tag_quickly(name);
+    st::require_own_value(chosen.tag);
     exists = true;
     client::check_tag_bytes(tag_bytes_ + chosen.tag.region.size);
-    const std::size_t weight = Share::weight_of_text(kMostTextPerByte * chosen.tag.region.size);
+    const std::size_t per_byte = kMostTextPerByte * (st::is_packed(*chosen.tag.type) ? 8 : 1);
+    const std::size_t weight = Share::weight_of_text(per_byte * chosen.tag.region.size);
     if (!share_.resize(share_.size() + weight)) {
       lacks_ = std::min(weight, lacks_.value_or(weight));
       throw InputError(kNoRoomForValue);

@@ -6,7 +6,9 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/bits.hpp"
 #include "base/number.hpp"
+#include "st/image/tags.hpp"
 #include "st/syntax/unicode.hpp"
 #include "st/types/value.hpp"
 
@@ -50,6 +52,7 @@ Value value_of(const st::Type& type, ByteView bytes, st::Strings strings) {
     append_parts(compound.json, type, bytes, strings);
     return compound;
   }
+  if (type.is_reference()) return {};
   if (type.is(Kind::character)) {
     return text_of({bytes.begin(), bytes.begin() + type.size}, type.size, strings);
   }
@@ -73,9 +76,12 @@ Value value_of(const st::Type& type, ByteView bytes, st::Strings strings) {
 }
 
 void append_parts(std::string& out, const st::Type& type, ByteView bytes, st::Strings strings) {
-  const bool is_array = type.is(Kind::array);
+  const bool is_array = type.is(Kind::array) || st::is_packed(type);
   out += is_array ? '[' : '{';
-  if (is_array) {
+  if (st::is_packed(type)) {
+    for (std::uint32_t at = 0; at < 8 * type.size; ++at)
+      out += has_bit(bytes[at / 8], at % 8) ? "true," : "false,";
+  } else if (is_array) {
     for (std::uint32_t at = 0; at < type.size; at += type.element->size) {
       append_json(out, value_of(*type.element, bytes.subspan(at), strings));
       out += ',';

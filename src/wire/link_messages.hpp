@@ -1,7 +1,7 @@
 // What two controllers say to each other about links. docs/internals/protocol.md has the rules.
 //
-// A receiver asks a sender for a bundle: for each variable, a byte that says whether the sender has
-// it, and then its value. The bundle travels in blocks, and only those that the receiver may lack.
+// A receiver asks a sender for a bundle: for each variable, a byte that is its Supply, and then
+// its value. The bundle travels in blocks, and only those that the receiver may lack.
 #pragma once
 
 #include <array>
@@ -9,6 +9,14 @@
 #include "wire/message.hpp"
 
 namespace vplc::wire {
+
+enum class Supply : std::uint8_t {
+  /// The sender's program has no such variable.
+  none,
+  value,
+  /// See st::Outlet::is_unsent. Only a program with the rules of 0.9 says this.
+  unsent,
+};
 
 inline constexpr std::size_t kBlockBytes = 64;
 inline constexpr std::size_t kBlocksPerFragment = 20;

@@ -811,6 +811,34 @@ TEST(OnlineChange, SeesAnAddressReachAnIntegerByAnyWay) {
     EXPECT_THAT(risks(code), IsEmpty()) << code;
 }
 
+TEST(OnlineChange, SeesAnAddressReachAnIntegerAmongOtherBytes) {
+  const auto risks = [](std::string_view code) {
+    return Edit(R"(
+TYPE Box : STRUCT place : POINTER TO INT; count : DINT; END_STRUCT END_TYPE
+TYPE Pair : STRUCT one, other : DWORD; END_STRUCT END_TYPE
+FUNCTION First : DWORD VAR_INPUT p : POINTER TO DWORD; END_VAR First := p^; END_FUNCTION
+FUNCTION Store VAR_INPUT p : POINTER TO DWORD; v : DWORD; END_VAR p^ := v; END_FUNCTION
+FUNCTION Copy VAR_INPUT to_, from_ : PVOID; END_VAR MEMCPY(to_, from_, 8); END_FUNCTION
+)" + program_of("<<|more : INT;>> n : INT; kept : DWORD; pair : Pair; boxes : ARRAY[0..1] OF Box; "
+                "bytes : ARRAY[0..15] OF BYTE; END_VAR VAR_TEMP box : Box; two : Pair; t : DWORD; "
+                "any_ : PVOID; view : POINTER TO Pair; own : POINTER TO Box;",
+                "box.place := ADR(n); " + std::string(code)))
+        .deploy();
+  };
+  for (const char* code :
+       {"MEMCPY(ADR(kept), ADR(box), 4);", "MEMMOVE(ADR(pair), ADR(box), 8);",
+        "MEMCPY(ADR(bytes) + 8, ADR(boxes), 8);", "Copy(ADR(pair), ADR(box));",
+        "kept := First(ADR(box));", "any_ := ADR(box); view := any_; kept := view^.one;",
+        "two.one := ADR(n); MEMCPY(ADR(bytes), ADR(two), 8);", "t := ADR(n); Store(ADR(pair), t);"})
+    EXPECT_THAT(risks(code), testing::Contains(HasSubstr("keeps in an integer"))) << code;
+  for (const char* code : {"MEMCPY(ADR(boxes[1]), ADR(box), 8); kept := boxes[1].count;",
+                           "MEMSET(ADR(box), 0, 8); MEMSET(ADR(pair), 0, 8); kept := pair.one;",
+                           "any_ := ADR(box); own := any_; kept := own^.count;",
+                           "MEMCPY(ADR(boxes), ADR(box), 8); MEMCPY(ADR(bytes), ADR(pair), 8);"})
+    EXPECT_THAT(risks(code), testing::Not(testing::Contains(HasSubstr("keeps in an integer"))))
+        << code;
+}
+
 TEST(OnlineChange, AsksBeforeTheLastArrayGrowsUnderAnAddress) {
   EXPECT_THAT(Edit("TYPE S : STRUCT a<<|, b>> : DINT; END_STRUCT END_TYPE " +
                    program_of("kept : DWORD; list : ARRAY[1..4] OF S;", "kept := ADR(list[3]);"))

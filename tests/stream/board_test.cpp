@@ -39,6 +39,19 @@ TEST_F(BoardTest, ALateSampleOfTheFormerPrimaryTakesNothingBack) {
   EXPECT_EQ(value(), Value(std::int64_t{7}));
 }
 
+TEST_F(BoardTest, ARealHasChangedIfItsBitsHave) {
+  wire::Cycle cycle = 0;
+  const auto is_news = [&](double real) {
+    Sample sample{.scan = {wire::Epoch{8}, ++cycle}, .whole = true};
+    sample.entries.push_back({.value = real});
+    board_.take(0, 1, sample, Instant(10ms), Instant(20ms));
+    return !settle(20ms).empty();
+  };
+  EXPECT_TRUE(is_news(-0.0));
+  EXPECT_TRUE(is_news(0.0));
+  EXPECT_FALSE(is_news(0.0));
+}
+
 TEST_F(BoardTest, ASampleIsTheNewestUntilShortlyBeforeTheNextScanIsDue) {
   EXPECT_EQ(board_.group_of(0).newest_until, Instant::min());
   // That host's clock is 10 s behind.

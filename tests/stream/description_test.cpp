@@ -15,8 +15,8 @@ class Exposing : public plant::Scratch {
  protected:
   plant::Plant with(const std::string& tables, const std::string& server = "[modbus_server]\n") {
     write_file(folder_ / "p.st",
-               "PROGRAM P VAR N : DINT; R : LREAL; On : BOOL; S : STRING; I AT %IW0 : INT; END_VAR "
-               "N := N + 1; END_PROGRAM");
+               "PROGRAM P VAR N : DINT; R : LREAL; On : BOOL; S : STRING; I AT %IW0 : INT; "
+               "Shown : REFERENCE TO DINT; END_VAR N := N + 1; END_PROGRAM");
     std::string text = "host = {name = 'a', address = '127.0.0.1:4000'}\n" + server + tables;
     for (const int number : {0, 1}) {
       text += fmt::format(
@@ -39,6 +39,7 @@ TEST_F(Exposing, MistakesAreRefusedWithTheirCause) {
   expect_refusal("tag = 'p.Nn'", "plant.toml:4: cannot expose p.Nn");
   expect_refusal("tag = ['p.N', 'p.n']", "already exposed");
   expect_refusal("tag = 'p.I'\nwritable = true", "cannot be written");
+  expect_refusal("tag = 'p.Shown'", "is a reference");
   expect_refusal("tag = 'p.N'\ncoil = 0", "a coil holds a BOOL");
   expect_refusal("tag = 'p.S'\nregister = 0\nas = 'INT'", "registers hold a number");
   expect_refusal("tag = 'p.N'\nregister = 0", "'as'");

@@ -8,6 +8,7 @@
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "replica/calls/shown_forces.hpp"
+#include "st/image/tags.hpp"
 #include "st/links.hpp"
 #include "st/task_runs.hpp"
 #include "wire/patch.hpp"
@@ -96,6 +97,7 @@ client::Reply read_tags(SeatVisit& visit) {
   std::size_t bytes = 0;
   for (const std::string& name : visit.call().tags) {
     st::Tag& tag = tags.emplace_back(visit.program().find_tag(name));
+    st::require_own_value(tag);
     // Only a scan copies an input to its member, and wiring is checked with the program stopped.
     if (!tag.writable) tag = st::before_scan(tag);
     const Region region = tag.region;

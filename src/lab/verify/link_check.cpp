@@ -15,6 +15,8 @@ constexpr std::size_t kMostWaiting = 1 << 20;
 /// A receiver works out an age from two clocks, which may drift.
 constexpr double kAgeTolerance = 1.02;
 constexpr int kUsualPeriodsBetweenScans = 2;
+/// In place of a digest, while the sender gives no value and each receiver keeps its own.
+constexpr std::uint64_t kAnyValue = 0;
 
 bool is_set(ByteView image, const st::LinkEnd& end) {
   return (image[end.region.offset] & end.mask) != 0;
@@ -131,7 +133,7 @@ void LinkCheck::scanned(const record::Scanned& scan, ByteView image) {
   if (found == case_.subject.link_board->posts.end()) return;
   if (const st::Links* links = case_.edition->program().links()) {
     for (const st::Outlet& outlet : links->outlets)
-      values_[outlet.key] = digest_of(image, outlet.end);
+      values_[outlet.key] = outlet.is_unsent(image) ? kAnyValue : digest_of(image, outlet.end);
   }
   if (!sent_.values || *sent_.values != values_) {
     sent_.values = std::make_shared<decltype(values_)>(values_);
@@ -182,7 +184,9 @@ void LinkCheck::judge(const LinkPost& post, const LinkPost::Follower& follower,
   }
   for (const UsedScan::Value& value : used.values) {
     const auto known = sent->values->find(value.key);
-    if (known != sent->values->end() && known->second == value.digest) continue;
+    if (known != sent->values->end() &&
+        (known->second == value.digest || known->second == kAnyValue))
+      continue;
     case_.found(Violation::wrong_link, "{}, but another value in {}", what(), *value.name);
   }
   if (!used.watchdog || !case_.run.options.shared_clock) return;

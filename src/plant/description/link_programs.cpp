@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "st/declarations.hpp"
 #include "st/links.hpp"
 #include "st/types/type.hpp"
 
@@ -39,6 +40,13 @@ st::Tag find_target(const st::Program& program, const std::string& path) {
   st::Tag tag = st::before_scan(find_value(program, path));
   if (tag.constant) throw InputError(tag.name + " is a constant");
   return tag;
+}
+
+/// See st::Outlet::sent.
+std::optional<st::LinkEnd> sent_flag_of(const st::Program& program, const st::Tag& tag) {
+  const std::size_t at = tag.name.find(":Message.Request");
+  if (at == std::string::npos || st::rules_of(program) < Level::k0_9) return std::nullopt;
+  return st::link_end_of(program.find_tag(tag.name.substr(0, at) + ":Sent"));
 }
 
 /// The variables that links write, so that none is written by two.
@@ -117,7 +125,9 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
   for (const auto& [path, line] : controller.links.outgoing) {
     try {
       const st::Tag tag = find_value(*program, path);
-      links.outlets.push_back({st::link_key_of(path, tag), st::link_end_of(tag)});
+      links.outlets.push_back({.key = st::link_key_of(path, tag),
+                               .end = st::link_end_of(tag),
+                               .sent = sent_flag_of(*program, tag)});
       if (const std::uint64_t named = st::named_key_of(path, tag);
           named != links.outlets.back().key)
         links.outlets.push_back({.key = named, .end = st::link_end_of(tag), .is_alias = true});

@@ -6,6 +6,8 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "st/declarations.hpp"
+#include "st/image/tags.hpp"
 #include "st/links.hpp"
 #include "st/presses.hpp"
 #include "st/types/type.hpp"
@@ -15,6 +17,7 @@ namespace {
 
 void check_use(const Exposed& exposed, const st::Program& program, const st::Tag& tag) {
   const st::Type& type = *tag.type;
+  if (st::rules_of(program) >= Level::k0_9) st::require_own_value(tag);
   if (exposed.writable && !tag.writable) {
     throw InputError("it cannot be written: it is an input, a constant or a reference");
   }

@@ -110,9 +110,11 @@ bool Delivery::refresh(const Image& image, ByteView rehearsed, bool follows_last
   stirred_ = version_ == 0;
   for (const Item& item : items_) {
     const st::Outlet* outlet = links != nullptr ? links->find_outlet(item.key) : nullptr;
-    const std::uint8_t present = outlet != nullptr && outlet->end.region.size == item.region.size;
-    put(item.region.offset - 1, {&present, 1});
-    if (present == 0) continue;
+    wire::Supply supply = wire::Supply::none;
+    if (outlet != nullptr && outlet->end.region.size == item.region.size)
+      supply = outlet->is_unsent(variables) ? wire::Supply::unsent : wire::Supply::value;
+    put(item.region.offset - 1, {reinterpret_cast<const std::uint8_t*>(&supply), 1});
+    if (supply == wire::Supply::none) continue;
     const Region region = outlet->end.region;
     if (!rehearsed.empty() &&
         std::memcmp(&rehearsed[region.offset], &real[region.offset], region.size) != 0)

@@ -18,6 +18,15 @@ void give_news(InletValue& value, Image& image, const Intake& intake, Region par
   value.tracks_bundle ? intake.for_each_change(part, give) : give(part);
 }
 
+/// A receiver does not wait for a sender's first message, which may never come. Meanwhile it has
+/// what the description states for the time before a first value, or else keeps the value it has.
+InletState state_after(wire::Supply supply, const st::Inlet& inlet, InletState before) {
+  const bool keeps_own = inlet.is_needed_to_start() || before == InletState::current;
+  const bool is_served =
+      supply == wire::Supply::value || (supply == wire::Supply::unsent && keeps_own);
+  return is_served ? InletState::current : InletState::unheard;
+}
+
 std::span<const st::Feed> feeds_of(const st::Program& program) {
   const st::Links* links = program.links();
   return links != nullptr ? std::span(links->feeds) : std::span<const st::Feed>();
@@ -226,10 +235,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     const bool runs = note.halt == 0 || (is_needed && has_no_cause);
     const Duration watchdog = note.watchdog(inlet, feed, context_.pace());
     const bool fresh = note.age <= watchdog;
-    InletState state = before;
-    if (has_bundle) {
-      state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
-    }
+    const auto supply = static_cast<wire::Supply>(intake.bundle()[part.offset - 1]);
+    InletState state = has_bundle ? state_after(supply, inlet, before) : before;
     if (state == InletState::current && !(fresh && runs)) state = InletState::behind;
     // Only a value ends the time before the first, and nothing brings that time back.
     if (!inlet.vital && state != InletState::current)
@@ -239,7 +246,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     const bool is_valid = state == InletState::current && note.halt == 0;
     const Bytes& stated = inlet.stated_for(state);
     const bool is_replaced = !is_valid && !stated.empty();
-    const bool has_news = !is_replaced && state == InletState::current && has_bundle;
+    const bool has_news =
+        !is_replaced && state == InletState::current && has_bundle && supply == wire::Supply::value;
     if (is_replaced) value.give(image, 0, stated);
     if (has_news) give_news(value, image, intake, part);
     value.tracks_bundle = has_news;

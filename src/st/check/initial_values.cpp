@@ -1,11 +1,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bits.hpp"
 #include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
+#include "st/image/tags.hpp"
 #include "st/limits.hpp"
 
 namespace vplc::st {
@@ -190,6 +192,19 @@ bool Checker::awaits_fb_init(const Type& type) {
 
 void Checker::write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes) {
   if (gaps_ && gaps_->is_open(type)) return gaps_->study(type, value);
+  if (value.form == Form::array_value && given_ && is_packed(type)) {
+    Bytes flags(std::size_t{8} * type.size);
+    for (std::size_t at = 0; at < flags.size(); ++at) flags[at] = has_bit(bytes[at / 8], at % 8);
+    const Type list{.kind = Kind::array,
+                    .name = type.name,
+                    .size = 8 * type.size,
+                    .high = 8 * type.size - 1,
+                    .element = &elementary("BOOL")};
+    write_value(list, value, flags);
+    for (std::size_t at = 0; at < flags.size(); ++at)
+      bytes[at / 8] = with_flag(bytes[at / 8], bit_mask(at % 8), flags[at] != 0);
+    return;
+  }
   if (value.form == Form::array_value) {
     if (!type.is(Kind::array)) fail(value.position, "expected {}, but this is an array", type.name);
     ByteSpan rest = bytes.first(type.size);

@@ -6,13 +6,36 @@
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/check/walk.hpp"
+#include "st/image/byte_copies.hpp"
 
 namespace vplc::st {
 namespace {
 
-bool outlasts_call(const Expression& place) {
-  if (place.op == Op::member || place.op == Op::index) return outlasts_call(place.operands[0]);
-  return place.op != Op::variable || place.variable->storage != Storage::local;
+/// Adds the holder of each single value in it. For a pointer, that is null.
+void add_parts(const Variable* holder, const Type* type, std::set<const Variable*>& parts,
+               std::set<const Type*>& seen) {
+  while (type->is(Kind::array)) type = type->element;
+  if (type->is(Kind::pointer)) {
+    parts.insert(nullptr);
+  } else if (type->fields == nullptr) {
+    if (holder != nullptr) parts.insert(holder);
+  } else if (seen.insert(type).second) {
+    for (const Variable& field : *type->fields) {
+      if (field.storage == Storage::member) add_parts(&field, field.type, parts, seen);
+    }
+  }
+}
+
+std::set<const Variable*> parts_of(const Memory& memory) {
+  std::set<const Variable*> parts;
+  std::set<const Type*> seen;
+  add_parts(memory.holder, memory.type, parts, seen);
+  return parts;
+}
+
+/// Older code passes addresses in DWORDs.
+bool may_lead(const Type& type) {
+  return type.is(Kind::pointer) || (type.is_integer() && type.size >= any_pointer_type().size);
 }
 
 /// Where numbers may go, in any order of the statements. A pointer or a reference stands for all
@@ -21,8 +44,10 @@ class Flows {
  public:
   void visit(const Block& block) {
     for (const Statement& statement : block) {
-      if (statement.kind == StatementKind::assignment)
+      if (statement.kind == StatementKind::assignment) {
         assign(statement.operands[0], statement.operands[1]);
+        note_write(statement.operands[0]);
+      }
       for (const Expression& operand : statement.operands) visit(operand);
       for (const Branch& branch : statement.branches) {
         if (branch.condition) visit(*branch.condition);
@@ -33,6 +58,7 @@ class Flows {
   }
 
   bool follow_addresses() {
+    for (const auto& [source, target] : bytes_.all()) copy_bytes(source, target);
     bool is_kept = false;
     // Null stands for the addresses themselves.
     for (std::vector<const Variable*> rest{nullptr}; !rest.empty();) {
@@ -59,7 +85,8 @@ class Flows {
   }
 
   void visit(const Expression& value) {
-    if (value.op == Op::call && value.callee->standard) note_copy(value);
+    if (value.op == Op::call) note_call(value);
+    if (value.op == Op::dereference) bytes_.access(value, /*writes=*/false);
     if (value.op == Op::argument) {
       const Variable& parameter = *value.variable;
       if (parameter.section == Section::in_out || parameter.type->is(Kind::pointer)) {
@@ -78,18 +105,43 @@ class Flows {
     }
   }
 
-  /// A MEMCPY between two variables is as good as an assignment.
-  void note_copy(const Expression& call) {
-    if (call.callee->name != "MEMCPY" && call.callee->name != "MEMMOVE") return;
-    std::map<std::string, const Expression*> ends;
+  void note_call(const Expression& call) {
+    const bool is_copy = call.callee->name == "MEMCPY" || call.callee->name == "MEMMOVE";
+    std::map<std::string, const Expression*> arguments;
     for (const Expression& argument : call.operands) {
-      if (argument.op == Op::argument) ends[argument.variable->name] = addressed_in(argument);
+      if (argument.op != Op::argument) continue;
+      // The library's functions keep no pointer, so each call of one is judged by itself.
+      if (call.callee->standard) {
+        arguments[argument.variable->name] = argument.operands.data();
+      } else if (may_lead(*argument.variable->type)) {
+        bytes_.assign(argument.variable, argument.operands[0]);
+      }
     }
-    if (ends["destAddr"] != nullptr && ends["srcAddr"] != nullptr)
-      assign(*ends["destAddr"], *ends["srcAddr"]);
+    if (is_copy && arguments.contains("srcAddr") && arguments.contains("destAddr"))
+      bytes_.copy(*arguments["srcAddr"], *arguments["destAddr"]);
+  }
+
+  void note_write(const Expression& place) {
+    if (place.op == Op::member || place.op == Op::index) note_write(place.operands[0]);
+    if (place.op == Op::dereference) bytes_.access(place, /*writes=*/true);
+  }
+
+  /// Any part of the source may land in any part of the target, unless both have the same parts.
+  void copy_bytes(const Memory& source, const Memory& target) {
+    const bool keeps_parts =
+        source.type->fields != nullptr && target.type->fields != nullptr &&
+        (suits_reference(*source.type, *target.type) ||
+         suits_reference(*target.type, *source.type) || target.type->is(Kind::block));
+    if (keeps_parts) return;
+    const Variable* const between = &copies_.emplace_back();
+    for (const Variable* part : parts_of(source)) flows_.emplace(part, Target{between});
+    for (const Variable* part : parts_of(target)) {
+      if (part != nullptr) flows_.emplace(between, Target{part, target.lasts});
+    }
   }
 
   void assign(const Expression& place, const Expression& value) {
+    if (may_lead(*place.type)) bytes_.assign(holder_of(place), value);
     if (place.type->is(Kind::pointer)) {
       const Expression* const target = addressed_in(value);
       return join(holder_of(place), holder_of(target != nullptr ? *target : value));
@@ -129,6 +181,9 @@ class Flows {
   }
 
   std::multimap<const Variable*, Target> flows_;
+  ByteCopies bytes_;
+  /// Each stands for the bytes of one copy.
+  std::deque<Variable> copies_;
 };
 
 bool retains_address(const Variable& variable, bool is_retained,

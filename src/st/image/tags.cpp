@@ -35,6 +35,8 @@ std::size_t most_tokens(const Type& type) {
   std::size_t tokens = 8;
   if (type.is(Kind::array)) {
     tokens += static_cast<std::size_t>(type.high - type.low + 1) * most_tokens(*type.element);
+  } else if (is_packed(type)) {
+    tokens += std::size_t{8} * type.size * most_tokens(elementary("BOOL"));
   } else if (type.fields != nullptr) {
     for (const Variable& field : *type.fields) {
       if (field.storage == Storage::member) tokens += 2 + most_tokens(*field.type);
@@ -95,8 +97,7 @@ class PathFinder {
       fail({}, "this is not the name of a variable");
     Tag tag = find(path.operands[0]);
     if (path.form == Form::part) return bit(std::move(tag), read_integer(path.text, {}));
-    if (tag.type->fields != nullptr && tag.type->fields->find(kPackedBits) != nullptr &&
-        path.operands.size() == 2)
+    if (is_packed(*tag.type) && path.operands.size() == 2)
       return packed_bit(std::move(tag), path.operands[1]);
     for (std::size_t at = 1; at < path.operands.size(); ++at) {
       const Type& array = *tag.type;
@@ -284,6 +285,15 @@ void write_text(const Tag& tag, std::string_view text, std::initializer_list<Byt
 }
 
 }  // namespace
+
+void require_own_value(const Tag& tag) {
+  if (tag.type->is_reference())
+    throw InputError(tag.name + " is a reference. Name the variable that it leads to");
+}
+
+bool is_packed(const Type& type) {
+  return type.fields != nullptr && type.fields->find(kPackedBits) != nullptr;
+}
 
 std::string Aliases::text() const {
   std::string all;

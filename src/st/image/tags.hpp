@@ -11,6 +11,10 @@ inline constexpr std::size_t kMostTokensOfValue = 1'000'000;
 
 /// A structure whose only member has this name is indexed as an array of that member's bits.
 inline constexpr std::string_view kPackedBits = "__Words";
+bool is_packed(const Type& type);
+
+/// Throws InputError if it is a REFERENCE TO, whose bytes are not the value that the program sees.
+void require_own_value(const Tag& tag);
 
 /// Other names for variables or their parts, as Logix has them.
 struct Aliases {

@@ -87,6 +87,7 @@ class Message : Operands {
         code("LOGIX__MSG_ENDS(_0, _1)", {name(tag_.variable), used("Connected").code});
     return capture([&] {
       put_if(ends, [&] {
+        if (!is_transient) note_sent();
         if (&data == local.type) return store(to, from);
         if (!local.type->is_exact)
           refuse(here(), "the export does not give the bytes of {}", local.type->name);
@@ -99,6 +100,17 @@ class Message : Operands {
             {address(to), address(from), number(bytes), end_of_tag(local), address(local)});
       });
     });
+  }
+
+  /// Until this is set, a link from the Request leaves its receiver's variable alone.
+  void note_sent() {
+    const std::string own = tag_.name + ":Sent";
+    project_.controller.tags.add(
+        {.name = own, .type = &atomic("BOOL"), .position = tag_.position, .variable = own});
+    put("_0 := TRUE;", {name(own)});
+    project_.diagnostics.note_new_rule(
+        Level::k0_9, here(),
+        "its Request is now retained, and a link from it gives no value before the first message");
   }
 
   const Tag& tag_;
