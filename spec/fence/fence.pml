@@ -1,5 +1,6 @@
 /* An EtherNet/IP adapter's sequence number keeps the outputs of two hosts in order, with no wait
  * and no clock: src/device/enip/driver.cpp. ../lease/lease.pml has the same hosts, and their ARP.
+ * ../lease/winners.pml says which of them may take over.
  *
  * A lease here is only a right to send PACKETS packets, which may be used however late, and each
  * packet may be on its way for any time. Each scan replicates the number of some earlier packet,
@@ -36,11 +37,12 @@ typedef Copy {
 }
 Copy copy[COPIES];
 
-byte owner, secure, scans, wins;
+#include "winners.pml"
+
+byte scans;
 byte device, device_number;
 bool never_back = true, never_ignored = true;
 
-#define MAY_TAKE(c, from) (c != owner && copy[from].is_primary && copy[from].held > copy[c].held)
 inline take(c, from) {
   copy[c].is_primary = false; copy[c].is_own = false;
   copy[c].packets = 0; copy[c].outputs = 0; copy[c].ordered = 0; copy[c].number = 0;
@@ -85,9 +87,9 @@ proctype host(byte c) {
        fi }
   :: d_step { MAY_TAKE(c, (c + 1) % COPIES) -> take(c, (c + 1) % COPIES) }
   :: d_step { MAY_TAKE(c, (c + 2) % COPIES) -> take(c, (c + 2) % COPIES) }
-  :: d_step { c == owner -> secure = copy[c].held }
-  :: d_step { wins < WINS && c != owner && (secure & ~copy[c].held) == 0 ->
-       wins++; owner = c; copy[c].is_primary = true }
+  :: d_step { c == owner && MAY_SECURE -> secure = copy[c].held }
+  GROUP_STEPS(c)
+  :: d_step { MAY_WIN(c) -> elect(c); copy[c].is_primary = true }
   :: d_step { copy[c].is_own && IS_SECURE(c) ->
        if
        :: copy[c].outputs == 0 -> copy[c].number = copy[c].noted.number + LEASES(c) * PACKETS

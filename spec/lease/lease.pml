@@ -1,8 +1,8 @@
 /* The lease under which a primary writes to stock devices: src/replica/devices/lease.hpp.
  *
- * It takes one thing from ../ownership.pml, that whoever wins an epoch holds every secure scan.
- * Any such copy may win at any time, which covers claims and swaps alike, and the old primary may
- * never learn of it. A copy may stand still between any two steps, and scan as often as it likes.
+ * winners.pml says which scans are secure, and which copies may win. Any such copy may win at any
+ * time, which covers claims and swaps alike, and the old primary may never learn of it. A copy may
+ * stand still between any two steps, and scan as often as it likes.
  *
  * Each timer counts down on its own host's clock. In any WAIT + 1 ticks, SLIPS times one host's
  * clock may miss a tick or count it twice. A request is on the wire for up to FLIGHT ticks.
@@ -44,7 +44,9 @@ typedef Copy {
 }
 Copy copy[COPIES];
 
-byte owner, secure, scans, wins;
+#include "winners.pml"
+
+byte scans;
 byte on_wire[COPIES], flight[COPIES];
 byte device;
 byte slips = SLIPS, refill;
@@ -67,7 +69,6 @@ inline tick(odd, step) {
 
 #define IS_DUE(c) (on_wire[c] != 0 && flight[c] == 0)
 #define MAY_TICK (!IS_DUE(0) && !IS_DUE(1) && !IS_DUE(2))
-#define MAY_WIN(c) (wins < WINS && c != owner && (secure & ~copy[c].held) == 0)
 
 /* It also resets its connections. */
 inline give_up(c) {
@@ -76,15 +77,13 @@ inline give_up(c) {
 }
 
 inline win(c) {
-  wins++;
-  owner = c;
+  elect(c);
   copy[c].is_primary = true;
 #ifdef NO_OWN_SCAN
   copy[c].offered = LEASE
 #endif
 }
 
-#define MAY_TAKE(c, from) (c != owner && copy[from].is_primary && copy[from].held > copy[c].held)
 inline take(c, from) {
   give_up(c);
   copy[c].held = copy[from].held;
@@ -115,7 +114,8 @@ proctype host(byte c) {
        copy[c].offered = LEASE }
   :: d_step { MAY_TAKE(c, (c + 1) % COPIES) -> take(c, (c + 1) % COPIES) }
   :: d_step { MAY_TAKE(c, (c + 2) % COPIES) -> take(c, (c + 2) % COPIES) }
-  :: d_step { c == owner -> secure = copy[c].held }
+  :: d_step { c == owner && MAY_SECURE -> secure = copy[c].held }
+  GROUP_STEPS(c)
   /* It learns that its scan is secure, however much later. */
   :: d_step { copy[c].offered > 0 && IS_SECURE(c) ->
 #ifdef NO_BEGINNING
