@@ -128,5 +128,5 @@ With a fourth seat, one witness votes. If that dies and a copy stalls before it 
 | 1,200 storms in which the primary is killed. Those in which it had no standby just then | 245 | 257 | 308 |
 | Of those, the controller came back by itself | **137** | 43 | 18 |
 
-I landed three on the first row alone, and the lost controllers on E made me measure the others. A rescue needs every voter, and one of three often dies with the primary. A lost controller is worse than a trip, so one witness stays, and [the trip is open](bugs/stall-after-the-tie-breakers-death.md).
-An earlier dismissal when no voter answers at all might give both. It was not tried.
+I landed three on the first row alone, and the lost controllers on E made me measure the others. A rescue needs every voter, and one of three often dies with the primary. A lost controller is worse than a trip, so one witness stays, and [the trip stayed open](bugs/stall-after-the-tie-breakers-death.md).
+[A longer wait for a silent tie-breaker](two-standbys-for-devices.md#a-dead-tie-breaker) has since given both.

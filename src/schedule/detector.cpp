@@ -47,9 +47,10 @@ Instant Detector::blamed_at(const Timing& timing, const Sight& sight) const {
 
 Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths& paths) {
   const Instant now = sight.now;
-  const Instant blind_until = terms_.late_at + timing.blind;
+  const bool lacks_voter = sight.voter_heard < evidence_from_;
+  const Instant blind_until = terms_.late_at + (lacks_voter ? timing.voteless : timing.blind);
   Instant claim_at = blamed_at(timing, sight);
-  const bool has_echo = paths.echo_sent >= evidence_from_;
+  const bool has_echo = paths.echo_sent >= evidence_from_ && !lacks_voter;
   const bool is_alone = sight.has_neighbours && hears_no_host(paths);
   const bool cut_off =
       is_alone || (sight.has_other_racks && paths.other_rack_heard < evidence_from_);
@@ -69,7 +70,10 @@ Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths
   look_at_ = std::min(
       {claim_at, now + timing.claim_retry, now < terms_.late_at ? terms_.late_at : kNever});
   const bool is_first = !std::exchange(looked_, true);
-  if (is_first) tested_at_ = paths.tested_at >= evidence_from_ ? paths.tested_at : Instant::min();
+  if (is_first) {
+    const bool is_shared = paths.tested_at >= evidence_from_ && !lacks_voter;
+    tested_at_ = is_shared ? paths.tested_at : Instant::min();
+  }
   if (tested_at_ > now - timing.test_retry) return {};
   // A field that has stalled must not come back to a pile of tests, and one answers for all.
   if (tested_ && !has_echo && paths.tested_at > now - timing.test_retry) return {};

@@ -9,6 +9,7 @@
 //  3. This lane has had an echo from the field, and twice that round trip has passed again. If its
 //     own link or the whole network is slow, the partner is not to blame, and a claim
 //     would fence outputs that are on their way. With no echo it waits for `Timing::blind`.
+//     If one host is the only voter, only a word from that counts, and it waits `Timing::voteless`.
 //  4. This lane has heard some other host, in another rack if it has seats there, or the outputs
 //  can
 //     wait no longer. So a host or a rack that is cut from the others loses to its partners, which
@@ -65,6 +66,8 @@ class Detector {
     Duration unread_for{};
     /// Some of its neighbours are in another rack.
     bool has_other_racks = false;
+    /// When the host that alone can vote was last heard. kNever if there is no such host.
+    Instant voter_heard = kNever;
   };
   struct Orders {
     bool test_field = false;

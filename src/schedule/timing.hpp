@@ -75,6 +75,9 @@ struct Timing {
   Duration test_retry = period / 8;
   /// How long a claim waits for an echo from the field. With none it can win only by dismissal.
   Duration blind = period * 3 / 2;
+  /// The same with stock devices and a silent tie-breaker. A partner that has only stalled can
+  /// still save a default watchdog, which a dismissal cannot.
+  Duration voteless = period * 9 / 2;
   /// How much longer the second standby waits, so that the first one's claim can end.
   Duration stagger = period / 4;
   /// How long a standby that has the votes waits to hear that its sibling will go on with it.

@@ -124,18 +124,45 @@ TEST(Seating, AnEmptySeatFromBeforeTheCommitCountsUntilThePrimaryHasRemovedIt) {
   EXPECT_THAT(site.line.seats, ElementsAre("a", "", "b", "c", "d"));
 }
 
-TEST(Seating, StockDevicesGetOneSpare) {
-  const std::string device =
-      "[[controller.device]]\nname = 'io'\n[controller.device.modbus]\naddress = "
-      "'127.0.1.1:502'\nread = { table = 'holding_registers', first = 0, count = 1 }\n";
-  Site site(describe("abc", device));
-  site.deploy(describe("abcd", device));
-  site.deploy(describe("abcdef", device));
+const std::string kDevice =
+    "[[controller.device]]\nname = 'io'\n[controller.device.modbus]\naddress = "
+    "'127.0.1.1:502'\nread = { table = 'holding_registers', first = 0, count = 1 }\n";
+
+TEST(Seating, StockDevicesGetFourHosts) {
+  Site site(describe("abc", kDevice));
+  site.deploy(describe("abcd", kDevice));
+  site.deploy(describe("abcdef", kDevice));
   EXPECT_THAT(site.line.preferred(), UnorderedElementsAre("a", "b", "c", "d"));
-  EXPECT_EQ(Site(describe("abcdef", device)).line.seats.size(), 4);
+  EXPECT_EQ(Site(describe("abcdef", kDevice)).line.seats.size(), 4);
 }
 
 const std::string kWitness = "[[host]]\nname = 'w'\naddress = '127.0.0.9:4100'\nwitness = true\n";
+
+TEST(Seating, ASecondStandbyForStockDevicesEndsNoRunAndLeavesTheTieBreakerARack) {
+  const auto in_racks = [](const std::string& keys) {
+    std::string text = describe("abcd", keys + kDevice);
+    text.insert(text.find("name = 'c'"), "rack = 'r'\n");
+    text.insert(text.find("name = 'd'"), "rack = 'r'\n");
+    return text;
+  };
+  Site site(in_racks("standbys = 1\n"));
+  site.line = arrived_at(site.line, {"a", "b", "c", "d"});
+  put(site.line, site.plant, site.plant.controllers[0]);
+  const Reshaping change = site.deploy(in_racks(""));
+  EXPECT_THAT(change.text, testing::HasSubstr("standbys = 2"));
+  EXPECT_THAT(change.rebuilt, IsEmpty());
+  EXPECT_THAT(change.reseated, IsEmpty());
+  EXPECT_THAT(site.line.preferred(), ElementsAre("a", "c", "d", "b"));
+  EXPECT_EQ(site.deploy(in_racks("")).text, "");
+}
+
+TEST(Seating, ASecondStandbyForStockDevicesGetsASeatBesideAWitness) {
+  Site site(kWitness + describe("abcd", "standbys = 1\n" + kDevice));
+  const Names before = site.line.preferred();
+  ASSERT_EQ(before.size(), 3);
+  EXPECT_THAT(site.deploy(kWitness + describe("abcd", kDevice)).rebuilt, IsEmpty());
+  EXPECT_THAT(site.line.preferred(), ElementsAre(before[0], before[1], testing::_, "w"));
+}
 
 TEST(Seating, AHealedControllerGetsAWitnessOrAHostThatIsAdded) {
   Site site(describe("abcd"));

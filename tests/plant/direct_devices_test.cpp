@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "plant/placement/capacity.hpp"
 #include "plant/scratch.hpp"
 
 namespace vplc::plant {
@@ -83,9 +84,50 @@ TEST_F(DirectDevices, NeedThreeHostsOrNoStandby) {
   EXPECT_THAT(objection(hosts(6) + controller("hosts = ['h1', 'h2', 'h3', 'h4', 'h5']") + device()),
               HasSubstr("three or four"));
   EXPECT_THAT(objection(hosts(3) + controller("standbys = 2") + device()),
-              HasSubstr("one standby"));
+              HasSubstr("four hosts for two standbys"));
   EXPECT_EQ(objection(hosts(4) + controller("hosts = ['h1', 'h2', 'h4']") + device()), "");
   EXPECT_EQ(objection(hosts(1) + controller("standbys = 0") + device()), "");
+}
+
+TEST_F(DirectDevices, HaveTwoStandbysWithFourHostsUnlessTheRulesAreEarlier) {
+  const auto standbys = [](int count, std::string_view keys, Level rules = Level::k0_9) {
+    return load_text("plant.toml", hosts(count) + controller(keys) + device(), every_controller,
+                     resolve_by_system, rules)
+        .controllers[0]
+        .standbys;
+  };
+  EXPECT_EQ(standbys(4, ""), 2);
+  EXPECT_EQ(standbys(4, "standbys = 2"), 2);
+  EXPECT_EQ(standbys(4, "standbys = 1"), 1);
+  EXPECT_EQ(standbys(6, "hosts = ['h1', 'h2', 'h4']"), 1);
+  EXPECT_EQ(standbys(6, "hosts = ['h1', 'h2', 'h4', 'h6']"), 2);
+  EXPECT_EQ(standbys(6, "", Level::k0_8), 1);
+  EXPECT_THAT([&] { standbys(6, "standbys = 2", Level::k0_8); }, refuses("needs level 0.9"));
+}
+
+TEST_F(DirectDevices, HaveTheirTieBreakerInARackOfItsOwn) {
+  const Plant plant = generated({.hosts = 10, .controllers = "10ms=40", .io = IoKind::enip});
+  for (const Controller& each : plant.controllers) {
+    ASSERT_EQ(each.standbys, 2);
+    ASSERT_EQ(each.seats.size(), 4);
+    const auto rack = [&](std::size_t rank) { return plant.hosts[each.seats[rank]].rack; };
+    EXPECT_NE(rack(0), rack(1));
+    EXPECT_EQ(rack(1), rack(2));
+    EXPECT_THAT(rack(3), testing::Not(testing::AnyOf(rack(0), rack(1))));
+  }
+}
+
+TEST_F(DirectDevices, ThatOverloadAHostAreToldOfOneStandby) {
+  const auto overloads = [&](const std::string& keys) {
+    std::string text = hosts(4);
+    for (std::size_t at = 0; (at = text.find(":4000'", at)) != std::string::npos; at += 6)
+      text.insert(at + 6, "\nlink_gbit = 0.1");
+    const Plant plant =
+        described(text + controller("scan_cost = '1us'\nscan_bytes = 150000\n" + keys) + device());
+    return assess(plant, forecast(plant)).overloads;
+  };
+  EXPECT_THAT(overloads(""), testing::Contains(HasSubstr("`standbys = 1`")));
+  EXPECT_THAT(overloads("standbys = 1"), testing::IsEmpty());
 }
 
 TEST_F(DirectDevices, ShareNeitherAControllerWithSegmentsNorAnAddressWithAnother) {

@@ -72,7 +72,8 @@ TEST(AdapterPaths, APrimaryThatIsCutFromAnyOfThemHandsOver) {
 TEST(AdapterPaths, ThoseThatAreSwitchedOffHideNoCutFromThePrimary) {
   for (std::uint32_t seed = 1; seed <= 6; ++seed) {
     Line line = line_of_adapters(seed, 0, true);
-    for (std::size_t number = 2; number < kAdapters; ++number) line.device(number).cut_from = 7;
+    for (std::size_t number = 2; number < kAdapters; ++number)
+      line.device(number).cut_from = kAllHosts;
     line.world.run_for(5s);
     line.cut_from_devices(bit(0));
     line.world.run_for(200ms);
@@ -150,8 +151,8 @@ TEST(KnownBugAdapterPaths, WithTwoDeafHostsTheThirdGetsTheController) {
 
 TEST(AdapterPaths, AnAdapterThatNoHostHearsMovesTheControllerRarely) {
   Line line = line_of_adapters(1, kMovingAddress, true);
-  line.device(kAdapters - 1).unheard_by = 7;
-  EXPECT_LE(moves_during(line, 60s), 6);
+  line.device(kAdapters - 1).unheard_by = kAllHosts;
+  EXPECT_LE(moves_during(line, 60s), kHasTwoStandbys ? 7 : 6);
   EXPECT_EQ(line.world.status(0).state, replica::RunState::protected_);
   EXPECT_LE(line.longest_gap(), 2);
 }

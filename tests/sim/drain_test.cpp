@@ -46,7 +46,7 @@ TEST(Drain, EveryMoveOfARollingRestartIsAHandover) {
 
 // Hosts test their paths to stock devices every 2 s.
 TEST(Drain, IsNotHeldUpByACutFromDevicesThatHasHealed) {
-  for (const std::uint32_t host : {0, 1, 2}) {
+  for (const std::uint32_t host : Bits(stock::kAllHosts)) {
     for (const Duration length : {1s, 3s, 4s}) {
       stock::Line line;
       line.cut_from_devices(bit(host));

@@ -103,8 +103,8 @@ TEST(KnownBugDevices, AStandbyThatReachesNoneLeavesThePrimaryAlone) {
 // device-line-is-protected-before-its-tie-breaker-votes.md
 TEST(DeviceStatus, AProtectedLineOutlivesADeathJustAfterItsTieBreakersRestart) {
   Line line;
-  line.world.host(2).crash();
-  line.world.host(2).start();
+  line.world.host(kTieBreaker).crash();
+  line.world.host(kTieBreaker).start();
   line.world.run_for(kPeriod / 10);
   const bool was_protected = line.world.status(0).state == replica::RunState::protected_;
   line.world.host(0).crash();

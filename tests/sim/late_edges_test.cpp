@@ -67,7 +67,7 @@ TEST(LateEdges, ASuccessorThatIsSlowToReadRaisesTheAlarm) {
 TEST(LateEdges, NoPulseIsLostUntoldWhenAnyHostDiesOrStalls) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     Line line(seed, kPeriod / 50);
-    Host& host = line.world.host(seed % 3);
+    Host& host = line.world.host(seed % kHosts);
     seed % 2 == 0 ? host.crash() : host.freeze(kPeriod * 3 / 2);
     constexpr std::uint32_t kPulses = 20;
     for (std::uint32_t count = 0; count < kPulses; ++count) pulse(line, kPeriod / 12);

@@ -21,7 +21,7 @@ double worst_gap(const std::function<void(Line&)>& fault, Duration exchange_time
 }
 
 std::uint32_t any_host(Line& line) {
-  return line.world.random().below(3);
+  return line.world.random().below(kHosts);
 }
 
 TEST(Lease, AnyHostMayDieAndComeBack) {
@@ -140,13 +140,14 @@ TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {
   line.world.host(0).crash();
   line.world.run_for(4s);
   EXPECT_LE(line.longest_gap(), 3);
-  EXPECT_EQ(line.world.status(0).state, replica::RunState::degraded);
+  EXPECT_EQ(line.world.status(0).state,
+            kHasTwoStandbys ? replica::RunState::protected_ : replica::RunState::degraded);
 }
 
 TEST(Lease, ADeadDeviceMovesNothingAndStopsNoOther) {
   Line line;
   const wire::Epoch epoch = line.world.status(0).epoch;
-  line.device(kValve).cut_from = 7;
+  line.device(kValve).cut_from = kAllHosts;
   line.world.run_for(5s);
   EXPECT_EQ(line.world.status(0).valid_couplers, only(kMotor));
   EXPECT_EQ(line.world.status(0).epoch, epoch);
@@ -184,7 +185,7 @@ TEST(Lease, AResetReleasesNoLaterLockAndNoSilentDevice) {
   EXPECT_TRUE(line.reset(first));
   trip();
   EXPECT_FALSE(line.reset(first));
-  line.device(kMotor).cut_from = 7;
+  line.device(kMotor).cut_from = kAllHosts;
   line.world.run_for(200ms);
   EXPECT_FALSE(line.reset(line.newest_scan()));
   line.device(kMotor).cut_from = 0;
@@ -224,8 +225,10 @@ TEST(Lease, ACleanStopLeavesTheDevicesSafe) {
 
 TEST(Lease, APrimaryWithOnlyItsOwnWitnessWritesNothing) {
   Line line;
-  line.world.host(2).crash();
-  line.world.run_for(1s);
+  for (std::uint32_t host = kTieBreaker; host > 1; --host) {
+    line.world.host(host).crash();
+    line.world.run_for(1s);
+  }
   ASSERT_EQ(line.world.status(0).witnesses, 1);
   line.world.cut(line.world.around(bit(0)), 1min);
   line.world.host(2).start();
@@ -243,7 +246,7 @@ TEST(Lease, NoStormMakesTwoWritersOrLosesALock) {
     Random& random = world.random();
     for (int count = 0; count < 12; ++count) {
       const std::uint32_t index = any_host(line);
-      const std::uint32_t other = (index + 1 + random.below(2)) % 3;
+      const std::uint32_t other = (index + 1 + random.below(kHosts - 1)) % kHosts;
       Host& host = world.host(index);
       const Duration length = between(random, {}, kPeriod * (random.chance(0.8) ? 3 : 12));
       const std::array<std::function<void()>, 10> faults{

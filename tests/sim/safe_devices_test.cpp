@@ -1,5 +1,7 @@
 // However a controller stops driving its stock devices, they get their safe values, and no lock or
 // pulse is missed.
+#include <numeric>
+
 #include "host/spec.hpp"
 #include "lab/sim/client.hpp"
 #include "stock_line.hpp"
@@ -29,23 +31,26 @@ void make_valve_vital(plant::Controller& controller) {
 }
 
 TEST(SafeDevices, AShutdownOfOneHostAfterTheOtherLeavesThemSafe) {
-  std::array<std::uint32_t, 3> order{0, 1, 2};
+  std::vector<std::uint32_t> order(kHosts);
+  std::iota(order.begin(), order.end(), 0);
   do {
+    SCOPED_TRACE(testing::PrintToString(order));
     Line line;
-    shut_down(line.world, order[0]);
-    line.world.run_for(1s);
+    for (const std::uint32_t host : std::span(order).first(kHosts - 2)) {
+      shut_down(line.world, host);
+      line.world.run_for(1s);
+    }
     EXPECT_LE(line.longest_gap(), 2);
-    shut_down(line.world, order[1]);
-    EXPECT_TRUE(is_safe(line)) << order[0] << order[1];
-    shut_down(line.world, order[2]);
+    shut_down(line.world, order[kHosts - 2]);
+    EXPECT_TRUE(is_safe(line));
+    shut_down(line.world, order.back());
     EXPECT_TRUE(is_safe(line));
   } while (std::ranges::next_permutation(order).found);
 }
 
 TEST(SafeDevices, TheLineRunsAgainOnceASecondHostIsBack) {
   Line line;
-  shut_down(line.world, 2);
-  shut_down(line.world, 1);
+  for (std::uint32_t host = kTieBreaker; host > 0; --host) shut_down(line.world, host);
   line.world.host(2).start();
   EXPECT_TRUE(line.world.run_until([&] { return line.is_on(kValve); }, 3s));
   EXPECT_EQ(line.motor_starts(), 1);
@@ -53,8 +58,8 @@ TEST(SafeDevices, TheLineRunsAgainOnceASecondHostIsBack) {
 
 TEST(SafeDevices, AHostThatGetsNoAnswersHaltsNothingAsItLeaves) {
   Line line;
-  line.world.cut(line.world.to(2), 1min);
-  shut_down(line.world, 2);
+  line.world.cut(line.world.to(kTieBreaker), 1min);
+  shut_down(line.world, kTieBreaker);
   line.world.run_for(1s);
   EXPECT_LE(line.longest_gap(), 2);
 }
@@ -72,18 +77,19 @@ TEST(SafeDevices, AShutdownWaitsForASlowOne) {
 TEST(SafeDevices, AShutdownNamesOneThatSaysItTakesNoSafeValues) {
   Line line;
   line.device(kValve).takes_no_outputs = true;
-  for (const std::uint32_t host : {0, 1, 2})
+  for (const std::uint32_t host : Bits(kAllHosts))
     line.world.host(host).set_presence(Presence::shutting_down);
   line.world.run_for(12s);
   CouplerSet left_on = 0;
-  for (const std::uint32_t host : {0, 1, 2})
+  for (const std::uint32_t host : Bits(kAllHosts))
     left_on |= line.world.host(host).status(0).devices_left_on;
   EXPECT_EQ(left_on, only(kValve));
 }
 
 TEST(SafeDevices, AWaitForAStandbyLeavesThemSafe) {
   Line line(1, kPeriod, [](auto& controller) { controller.stop_on_standby_loss = true; });
-  line.world.host(2).set_presence(Presence::draining);
+  for (std::uint32_t host = 2; host < kHosts; ++host)
+    line.world.host(host).set_presence(Presence::draining);
   line.world.run_for(1s);
   line.world.host(1).crash();
   line.world.run_for(3s);
@@ -112,7 +118,7 @@ TEST(SafeDevices, OneThatWasDarkAsItsControllerMovedIsLocked) {
     line.world.run_for(3s);
     return line.is_on(kMotor);
   };
-  EXPECT_FALSE(runs_after_cut_from(7));
+  EXPECT_FALSE(runs_after_cut_from(kAllHosts));
   EXPECT_TRUE(runs_after_cut_from(1));
 }
 
@@ -128,9 +134,9 @@ TEST(SafeDevices, OneThatAStoppedRunLeavesOnIsLockedAtTheNextStart) {
     const Duration usual = line.device(kMotor).exchange_time;
     if (hung) line.device(*hung).exchange_time = 11s;
     command(line, replica::RunCommand::stop);
-    for (const std::uint32_t host : {0, 1, 2})
+    for (const std::uint32_t host : Bits(kAllHosts))
       line.world.host(host).set_presence(Presence::shutting_down);
-    for (const std::uint32_t host : {0, 1, 2}) shut_down(line.world, host);
+    for (const std::uint32_t host : Bits(kAllHosts)) shut_down(line.world, host);
     if (hung) line.device(*hung).exchange_time = usual;
     line.world.run_for(12s);
     line.world.start_hosts();
@@ -151,7 +157,7 @@ TEST(SafeDevices, OneThatTripsAsAStoppedRunEndsIsLockedThoughItTakesSafeValuesLa
   Line line(1, kPeriod, [](auto& controller) { controller.io.couplers[kMotor].watchdog = 500ms; });
   const Duration usual = std::exchange(line.device(kMotor).exchange_time, 1s);
   command(line, replica::RunCommand::stop);
-  for (const std::uint32_t host : {0, 1, 2})
+  for (const std::uint32_t host : Bits(kAllHosts))
     line.world.host(host).set_presence(Presence::shutting_down);
   line.world.run_for(700ms);
   line.device(kMotor).exchange_time = usual;
@@ -171,7 +177,7 @@ TEST(SafeDevices, AResetFromBeforeAWaitOrASilenceDoesNotCount) {
     line.device(kMotor).refusals = 1;
     line.world.run_for(200ms);
     wire::ScanId seen = line.newest_scan();
-    line.device(silent).cut_from = 7;
+    line.device(silent).cut_from = kAllHosts;
     line.world.run_for(1500ms);
     if (silent == kMotor) seen = line.newest_scan();
     line.device(silent).cut_from = 0;
@@ -211,7 +217,7 @@ TEST(SafeDevices, ASlowNeighbourDelaysNoHandover) {
 
 TEST(SafeDevices, ScansThatOverrunLeaveThemSafe) {
   Line line(1, kPeriod, [](auto& controller) { controller.scan_cost = kPeriod / 4; });
-  for (std::uint32_t host = 0; host < 3; ++host) line.world.host(host).set_slowdown(5);
+  for (std::uint32_t host = 0; host < kHosts; ++host) line.world.host(host).set_slowdown(5);
   line.world.run_for(1s);
   EXPECT_TRUE(is_safe(line));
 }
@@ -367,7 +373,7 @@ TEST(SafeDevices, ARemovedOneThatMissesARequestIsTriedAgain) {
   GrowingLine line;
   line.change();
   line.world.run_for(5 * kPeriod);
-  line.tank().cut_from = 7;
+  line.tank().cut_from = kAllHosts;
   line.change();
   line.world.run_for(5 * kPeriod);
   line.tank().cut_from = 0;

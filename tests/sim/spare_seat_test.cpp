@@ -1,15 +1,13 @@
-// A controller with stock devices and a fourth seat.
-#include <gtest/gtest-spi.h>
-
+// A controller with stock devices, one standby and a fourth seat.
 #include "stock_line.hpp"
 
 namespace vplc::sim::stock {
 namespace {
 
-// stall-after-the-tie-breakers-death.md
-TEST(KnownBugSpareSeat, AStallJustAfterTheTieBreakerHasDiedTripsNoDevice) {
+TEST(SpareSeat, AStallJustAfterTheTieBreakerHasDiedTripsNoDevice) {
   const auto with_free_motor = [](plant::Controller& controller) {
     controller.io.couplers[kMotor].stay_safe = false;
+    controller.standbys = 1;
   };
   bool has_tripped = false;
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
@@ -27,7 +25,7 @@ TEST(KnownBugSpareSeat, AStallJustAfterTheTieBreakerHasDiedTripsNoDevice) {
     for (const StockDevice::Write& write : std::span(log).subspan(before))
       has_tripped = has_tripped || number_at(write) == 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_tripped), "has_tripped");
+  EXPECT_FALSE(has_tripped);
 }
 
 }  // namespace

@@ -39,6 +39,15 @@ VAR RETAIN Scans, Bottles : UDINT; END_VAR
 END_PROGRAM
 )";
 
+/// Every history runs on three hosts with one standby, and again on four with two. See
+/// CMakeLists.txt.
+inline const bool kHasTwoStandbys =
+    std::getenv("VPLC_TWO_STANDBYS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+inline const std::uint32_t kHosts = kHasTwoStandbys ? 4 : 3;
+inline const std::uint64_t kAllHosts = bit(kHosts) - 1;
+/// It votes, and has no copy while all is well.
+inline const std::uint32_t kTieBreaker = kHosts - 1;
+
 inline plant::Loaded compile() {
   const st::TemporaryFolder folder;
   write_file(folder.path() / "line.st", kSource);
@@ -49,11 +58,21 @@ inline plant::Loaded compile() {
 
 using Tweak = std::function<void(plant::Controller&)>;
 
+/// In three seeds of four, the racks of four hosts are as a placement has them. In the others the
+/// tie-breaker shares the primary's, so that three witnesses vote.
+inline void give_two_standbys(Setup& setup) {
+  setup.plant.controllers[0].standbys = 2;
+  std::vector<plant::Host>& hosts = setup.plant.hosts;
+  if (hosts.size() == 4 && setup.seed % 4 != 0)
+    hosts[3].rack = std::exchange(hosts[2].rack, hosts[1].rack);
+}
+
 inline Setup setup_of(std::uint64_t seed, Duration poll, const Tweak& tweak,
-                      std::uint32_t hosts = 3) {
+                      std::uint32_t hosts = kHosts) {
   static const plant::Loaded program = compile();
   Setup setup = small_plant({.hosts = hosts, .period = kPeriod, .coordinator = true}, seed);
   setup.programs = {program};
+  if (kHasTwoStandbys) give_two_standbys(setup);
   IoMap& io = setup.plant.controllers[0].io;
   for (std::uint32_t number = 0; number < 2; ++number) {
     io.couplers.push_back({.inputs = {number, 1},
@@ -105,12 +124,15 @@ class Line {
     return !log.empty() && number_at(log.back()) != 0 &&
            world.now() < log.back().time + kOwnWatchdog;
   }
-  /// It is at home, with three witnesses and both devices.
+  /// It is at home, with its standbys, its voters and both devices.
   bool settles() {
     world.run_for(10 * kPeriod);
     const auto is_whole = [&] {
       const replica::SeatStatus status = world.status(0);
-      return world.primary(0) == 0 && world.standby(0) == 1 && status.witnesses == 7 &&
+      const bool has_group = world.layout()->controllers[0].seats.size() == 3
+                                 ? status.witnesses == 7
+                                 : has_bit(status.witnesses, 3) && status.second_standby == 2;
+      return world.primary(0) == 0 && world.standby(0) == 1 && has_group &&
              status.valid_couplers == world.setup().plant.controllers[0].io.all() && is_on(kValve);
     };
     return world.run_until(is_whole, 200s);

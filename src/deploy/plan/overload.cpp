@@ -26,7 +26,8 @@ std::vector<std::string> new_overloads(const plant::Plant& from, const plant::Pl
       const std::string& name = to.hosts[host].name;
       const double needed = after[host].*share;
       if (needed <= std::max(1.0, before[name].*share)) continue;
-      lines.push_back(fmt::format("{} would need {:.0f}% of {}", name, 100 * needed, resource));
+      lines.push_back(fmt::format("{} would need {:.0f}% of {}{}", name, 100 * needed, resource,
+                                  plant::how_to_relieve(to, host)));
     }
   }
   return lines;

@@ -195,19 +195,32 @@ class Planner {
     hosts.resize(std::min(hosts.size(), fresh.seats.size()));
     Placement ranked{hosts};
     if (fresh.pinned.empty()) part_racks(ranked, 1);
-    if (fresh.pinned.empty() && controller.standbys > 1 && hosts != had) part_racks(ranked, 2);
+    const bool is_new_group =
+        fresh.pinned.empty() && (hosts != had || gains_tie_breakers_seat(controller));
+    if (is_new_group && controller.standbys > 1) part_racks(ranked, 2);
     hosts = with_witness(controller, ranked.preferred());
+    if (is_new_group) hosts = arranged(plant::set_tie_breaker_apart, controller, hosts);
     Placement next = timed(controller, arrived_at(old, hosts), fresh);
     if (!keeps_hosts(old, hosts)) plan_.reseated.push_back(controller.name);
     note_hosts(controller.name, old, next);
     return next;
   }
 
-  [[nodiscard]] Names with_witness(const plant::Controller& controller, Names names) const {
-    if (!plant::has_witness(to_)) return names;
+  [[nodiscard]] bool gains_tie_breakers_seat(const plant::Controller& controller) const {
+    return plant::has_seat_for_tie_breaker(controller) &&
+           !plant::has_seat_for_tie_breaker(*old_controllers_.at(controller.name));
+  }
+
+  [[nodiscard]] Names with_witness(const plant::Controller& controller, const Names& names) const {
+    return plant::has_witness(to_) ? arranged(plant::seat_witness, controller, names) : names;
+  }
+
+  /// The hosts as a function of plant/placement/rooms.hpp leaves them.
+  [[nodiscard]] Names arranged(decltype(plant::seat_witness)& arrange,
+                               const plant::Controller& controller, Names names) const {
     std::vector<std::uint32_t> hosts;
     for (const std::string& name : names) hosts.push_back(to_.host_index(name));
-    plant::seat_witness(to_, controller, hosts);
+    arrange(to_, controller, hosts);
     names.clear();
     for (const std::uint32_t host : hosts) names.push_back(to_.hosts[host].name);
     return names;

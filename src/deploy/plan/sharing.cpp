@@ -121,7 +121,8 @@ class Sharing {
     std::optional<std::uint32_t> best;
     std::pair<std::ptrdiff_t, bool> best_merit;
     const std::size_t first_spare = plant::usual_standbys(controller) + 1;
-    const bool steps_down = first_spare == kPlaces && controller.seats.size() == kPlaces;
+    const bool steps_down = first_spare == kPlaces && (controller.seats.size() == kPlaces ||
+                                                       plant::has_seat_for_tie_breaker(controller));
     for (std::size_t place = steps_down ? kStandby : first_spare; place < controller.seats.size();
          ++place) {
       const std::uint32_t host = controller.seats[place];
@@ -172,6 +173,9 @@ class Sharing {
                      std::ranges::find(hosts, controller.seats[kPrimary]));
     }
     if (plant::usual_standbys(controller) > 1) keep_third_rack(controller, hosts, taker);
+    Hosts parted = hosts;
+    plant::set_tie_breaker_apart(plant_, controller, parted);
+    if (parted[place] == taker) hosts = parted;
     std::vector<std::string> names;
     for (const std::uint32_t host : hosts) names.push_back(plant_.hosts[host].name);
     move.placement.prefer(names);

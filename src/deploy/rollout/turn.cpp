@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "deploy/rollout/drain.hpp"
+#include "plant/placement/exposure.hpp"
+#include "plant/placement/placement.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -38,7 +40,10 @@ std::optional<std::string> obstacle(const plant::Plant& plant, client::PlantStat
     if (!may_run(seen) || !controller.seat_of(host)) continue;
     lacks_partner |= !std::ranges::all_of(controller.seats, serves);
     const std::size_t serving = std::ranges::count_if(controller.seats, [&](std::uint32_t each) {
-      return serves(each) && !plant.hosts[each].witness;
+      // A lone tie-breaker takes no copy.
+      return serves(each) && !plant.hosts[each].witness &&
+             !(plant::has_seat_for_tie_breaker(controller) &&
+               seen.witness_seats == plant::seat_mask(controller, each));
     });
     if (seen.standbys.size() <
         std::min<std::size_t>(seen.standbys_wanted, std::max<std::size_t>(serving, 1) - 1)) {

@@ -29,7 +29,8 @@ bool is_settled(const plant::Plant& plant, const client::PlantStatus& status, st
     return !plant.hosts[host].is_unresolved() &&
            !(status.hosts[host] && status.hosts[host]->draining);
   });
-  const bool needs_all = !one_is_enough && serving > seen.standbys_wanted;
+  const std::size_t tie_breakers = plant::has_seat_for_tie_breaker(controller) ? 1 : 0;
+  const bool needs_all = !one_is_enough && serving > seen.standbys_wanted + tie_breakers;
   return seen.standbys.size() >= (needs_all ? seen.standbys_wanted : 1) &&
          !(seen.lacks_witness && serving > 2);
 }

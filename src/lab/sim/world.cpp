@@ -151,7 +151,7 @@ bool World::all_complete() const {
     const auto is_up = [&](std::uint32_t host) { return hosts_[host]->up(); };
     // With no couplers, one host is needed as a witness.
     const bool needs_two = placed.standbys > 1 && std::ranges::count_if(placed.seats, is_up) >
-                                                      (placed.io.couplers.empty() ? 3 : 2);
+                                                      (placed.io.segments.empty() ? 3 : 2);
     if (!healthy(i)) return false;
     if (!needs_two) continue;
     const auto second = placed.host_at(status(i).second_standby);
@@ -167,7 +167,7 @@ bool World::all_at_home() const {
     if (primary(i) != seats[0] || (seats.size() > 1 && standby(i) != seats[1])) return false;
     if (!healthy(i)) return false;
     const plant::Controller& placed = layout_->controllers[i];
-    if (placed.standbys > 1 && seats.size() > (placed.io.couplers.empty() ? 3 : 2) &&
+    if (placed.standbys > 1 && seats.size() > (placed.io.segments.empty() ? 3 : 2) &&
         placed.host_at(status(i).second_standby) != seats[2]) {
       return false;
     }

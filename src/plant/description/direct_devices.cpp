@@ -14,14 +14,17 @@ void check_direct(const Value& where, const Table& table, Controller& controller
     field->refuse("a controller that drives its devices itself has no 'field'");
   if (const auto model = table.find("model"))
     model->require_rules(controller.dialect.rules, Level::k0_8);
-  if (const auto count = table.find("standbys"); count && controller.standbys > 1) {
-    count->refuse(
-        "a controller that drives its devices itself has one standby. Its third host is the "
-        "witness");
-  }
-  controller.standbys = std::min(controller.standbys, 1U);
   const std::size_t hosts = plant.hosts.size();
   const std::size_t seats = controller.pinned ? controller.seats.size() : hosts;
+  if (controller.standbys > 1 && (plant.rules < Level::k0_9 || seats < kMostSeatsWithDevices)) {
+    if (const auto count = table.find("standbys")) {
+      count->require_rules(plant.rules, Level::k0_9);
+      count->refuse(
+          "a controller that drives its devices itself needs four hosts for two standbys, since "
+          "one host is its tie-breaker. Give it a fourth host, or leave this key out");
+    }
+    controller.standbys = 1;
+  }
   const bool has_spare = plant.rules >= Level::k0_8;
   if (controller.standbys == 0 || seats == 3 ||
       (has_spare && (controller.pinned ? seats == kMostSeatsWithDevices : seats > 3)))

@@ -276,8 +276,8 @@ class Reader {
     }
     if (controller.io.is_direct()) check_direct(value, table, controller, plant_);
     read_model(table, controller);
-    // With no couplers a witness decides who is primary, and no rack may take it and a copy too.
-    if (controller.io.segments.empty() && !table.find("standbys") && racks_.size() < 4) {
+    // With no I/O a witness decides who is primary, and no rack may take it and a copy too.
+    if (controller.io.couplers.empty() && !table.find("standbys") && racks_.size() < 4) {
       controller.standbys = std::min(controller.standbys, 1U);
     }
     plant_.controllers.push_back(std::move(controller));

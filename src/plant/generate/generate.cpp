@@ -163,7 +163,6 @@ class Writer {
     if (options_.standbys > 0 && options_.hosts < StockIo::kHosts)
       throw InputError("stock devices need --hosts 3 or more, or --standbys 0");
     stock_.emplace(options_.io, loopback_network(folder));
-    options_.standbys = std::min(options_.standbys, 1U);
   }
 
   std::string take_ports(const std::vector<std::string>& machines, std::size_t turn,

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "plant/placement/costs.hpp"
+#include "plant/placement/placement.hpp"
 #include "plant/placement/rooms.hpp"
 
 namespace vplc::plant {
@@ -43,6 +44,7 @@ class Loads {
   /// Adds the controller's copies, times `sign`, where they run while `gone` is.
   void add(const Controller& controller, double sign, std::optional<std::uint32_t> gone = {}) {
     std::vector<std::uint32_t> seats = controller.seats;
+    if (has_seat_for_tie_breaker(controller) && seats.size() > 2) seats.pop_back();
     std::erase_if(seats,
                   [&](std::uint32_t host) { return host == gone || plant_.hosts[host].witness; });
     const std::size_t copies = copies_of(controller, seats.size());
@@ -76,9 +78,9 @@ void assess_hosts(const Plant& plant, const std::vector<HostForecast>& hosts, As
       const HostForecast& host = hosts[index];
       if (host.worst.*share <= kComfortable) return;
       (host.worst.*share > 1 ? result.overloads : result.warnings)
-          .push_back(fmt::format("{} needs {:.0f}% of {}, and {:.0f}% with another host gone",
+          .push_back(fmt::format("{} needs {:.0f}% of {}, and {:.0f}% with another host gone{}",
                                  plant.hosts[index].name, 100 * host.usual.*share, resource,
-                                 100 * host.worst.*share));
+                                 100 * host.worst.*share, how_to_relieve(plant, index)));
     };
     judge(&Usage::cpu, "its busiest core");
     judge(&Usage::link, "its link");
@@ -216,6 +218,15 @@ std::vector<HostForecast> forecast(const Plant& plant) {
     }
   }
   return hosts;
+}
+
+std::string_view how_to_relieve(const Plant& plant, std::size_t host) {
+  const auto has_third_copy = [&](const Controller& each) {
+    return has_seat_for_tie_breaker(each) && each.seat_of(host);
+  };
+  return std::ranges::any_of(plant.controllers, has_third_copy)
+             ? ". Controllers with stock devices need less with `standbys = 1`"
+             : "";
 }
 
 Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts,

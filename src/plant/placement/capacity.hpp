@@ -45,6 +45,9 @@ std::vector<HostForecast> forecast(const Plant& plant);
 /// Only HostForecast::usual, which takes a fifth of the time.
 std::vector<Usage> usual_usage(const Plant& plant);
 
+/// What to add to a line that says that this host has too much to do. It may be empty.
+std::string_view how_to_relieve(const Plant& plant, std::size_t host);
+
 struct Assessment {
   /// With any one host gone, every controller still has a host and time to run.
   bool fits = true;

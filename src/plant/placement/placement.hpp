@@ -24,6 +24,11 @@ inline std::uint32_t usual_standbys(const Controller& controller) {
   return std::min<std::uint32_t>(controller.standbys, controller.seats.size() - 1);
 }
 
+/// It drives stock devices from three copies, and its last seat is only its tie-breaker.
+inline bool has_seat_for_tie_breaker(const Controller& controller) {
+  return controller.io.is_direct() && controller.standbys > 1;
+}
+
 /// How many seats it would get in this plant if it had no past.
 std::size_t seats_due(const Plant& plant, const Controller& controller);
 /// Its seats date from when the plant had other hosts, so that one host's death now stops it or its

@@ -71,7 +71,8 @@ void seat_witness(const Plant& plant, const Controller& controller, Hosts& hosts
     std::stable_partition(hosts.begin(), hosts.end(), keeps_copies);
     return;
   }
-  const std::size_t most = controller.standbys == 0 ? 1 : controller.io.is_direct() ? 2 : 4;
+  const std::size_t most =
+      controller.standbys == 0 || controller.io.is_direct() ? 1 + controller.standbys : 4;
   const std::size_t most_in_a_rack = hosts_by_rack(plant).size() > 1 ? (most + 1) / 2 : most;
   Hosts candidates = std::exchange(hosts, {});
   std::ranges::copy(others_for(plant, controller, candidates), std::back_inserter(candidates));
@@ -87,6 +88,25 @@ void seat_witness(const Plant& plant, const Controller& controller, Hosts& hosts
   });
   if (apart != hosts.end()) std::rotate(hosts.begin() + 1, apart, apart + 1);
   hosts.push_back(*std::ranges::find_if_not(candidates, keeps_copies));
+}
+
+void set_tie_breaker_apart(const Plant& plant, const Controller& controller, Hosts& hosts) {
+  if (!has_seat_for_tie_breaker(controller) || hosts.size() != kMostSeatsWithDevices ||
+      plant.hosts[hosts.back()].witness)
+    return;
+  const auto rack_of = [&](std::uint32_t host) -> const std::string& {
+    return plant.hosts[host].rack;
+  };
+  const auto is_alone = [&](std::uint32_t host) {
+    return std::ranges::count(hosts, rack_of(host), rack_of) == 1;
+  };
+  const auto is_apart = [&](std::uint32_t host) { return rack_of(host) != rack_of(hosts[0]); };
+  // Some standby must be in another rack than the primary.
+  if (std::ranges::count_if(hosts, is_apart) < 2) return;
+  const auto alone = std::find_if(hosts.rbegin(), hosts.rend() - 1, is_alone);
+  if (alone == hosts.rend() - 1) return;
+  std::rotate(alone.base() - 1, alone.base(), hosts.end());
+  if (!is_apart(hosts[1])) std::swap(hosts[1], hosts[2]);
 }
 
 std::vector<std::string> losses_of_racks(const Plant& plant) {

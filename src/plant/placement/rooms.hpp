@@ -13,6 +13,11 @@ bool has_witness(const Plant& plant);
 void seat_witness(const Plant& plant, const Controller& controller,
                   std::vector<std::uint32_t>& hosts);
 
+/// Ranks the four hosts of a controller with stock devices and two standbys so that the last, its
+/// tie-breaker, has a rack of its own if any can. Otherwise three would have to vote in each scan.
+void set_tie_breaker_apart(const Plant& plant, const Controller& controller,
+                           std::vector<std::uint32_t>& hosts);
+
 /// For each rack of several hosts, a sentence that names the controllers which its loss can stop.
 std::vector<std::string> losses_of_racks(const Plant& plant);
 

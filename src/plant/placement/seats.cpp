@@ -270,7 +270,11 @@ class Seating {
       const std::uint32_t host = least(candidates, [&](std::uint32_t each) {
         const auto in_its_rack = std::ranges::count_if(
             seats, [&](std::uint32_t seat) { return hosts_[seat].rack == hosts_[each].rack; });
-        return std::pair(in_its_rack, score(controller, each));
+        if (!has_seat_for_tie_breaker(controller) || seats.size() + 1 < kMostSeatsWithDevices)
+          return std::pair(in_its_rack, score(controller, each));
+        // Its last host gets a copy, so it is the nearest, and records share datagrams. In three
+        // racks it joins the first standby: a rack's loss then never takes the primary and a copy.
+        return std::pair(in_its_rack, std::uint64_t{share_rack(seats[1], each) ? 0U : 1U});
       });
       seats.push_back(host);
       std::erase(candidates, host);
@@ -318,8 +322,10 @@ void assign_seats(Plant& plant, Partners partners) {
     if (controller.seats.empty()) unseated.push_back(&controller);
   }
   Seating(plant, partners).run();
-  if (!has_witness(plant)) return;
-  for (Controller* controller : unseated) seat_witness(plant, *controller, controller->seats);
+  for (Controller* controller : unseated) {
+    seat_witness(plant, *controller, controller->seats);
+    set_tie_breaker_apart(plant, *controller, controller->seats);
+  }
 }
 
 }  // namespace vplc::plant

@@ -13,8 +13,9 @@ bool shares_rack(const Spec& spec, SeatIndex seat, std::uint64_t others) {
   return shares;
 }
 
-/// A controller with no couplers has a copy in each of three racks only if its description asks for
-/// two standbys. Those are to ride through a death during a stall, which takes every voter.
+/// A controller with no I/O has a copy in each of three racks only if its description asks for two
+/// standbys. Those are to ride through a death during a stall, which takes every voter. One with
+/// stock devices has two by default, and must outlive the loss of any rack.
 bool would_spoil_second_standby(const Spec& spec, std::uint64_t witnesses) {
   const std::uint64_t seats = bit(spec.seats.size()) - 1;
   std::uint64_t usual = 0;
@@ -23,7 +24,7 @@ bool would_spoil_second_standby(const Spec& spec, std::uint64_t witnesses) {
   for (const SeatIndex seat : Bits(seats)) {
     if (spec.seats[seat].lane.port != 0 && !shares_rack(spec, seat, usual)) has_free_rack = true;
   }
-  return spec.io.segments.empty() && std::popcount(usual) == 3 && !has_free_rack &&
+  return spec.io.couplers.empty() && std::popcount(usual) == 3 && !has_free_rack &&
          (witnesses & usual) != 0;
 }
 

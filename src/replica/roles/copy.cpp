@@ -165,11 +165,16 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
     const Instant limit = back < last_call ? last_call : kNever;
     excused = std::max(excused, std::min(back + context.timing.backlog, limit));
   }
-  const auto orders =
-      detector.look(context.timing,
-                    {drained, heard, neighbours != 0 || ranks_second, can_leave_it, excused,
-                     context.now() - drained, (neighbours & context.in_other_racks()) != 0},
-                    context.services.paths);
+  const std::uint64_t tie_breaker =
+      context.devices != nullptr ? lone_witness_among(roster().members()) & neighbours : 0;
+  const Instant voter_heard =
+      tie_breaker != 0 ? std::max(tie_breaker_heard, context.heard_from(*Bits(tie_breaker)))
+                       : kNever;
+  const auto orders = detector.look(
+      context.timing,
+      {drained, heard, neighbours != 0 || ranks_second, can_leave_it, excused,
+       context.now() - drained, (neighbours & context.in_other_racks()) != 0, voter_heard},
+      context.services.paths);
   if (orders.knock && !is_primary) {
     context.knock(partner, drained);
     detector.await_answer(context.timing, context.now());
@@ -194,8 +199,11 @@ void Copy::test_field(bool again) {
   context.probe(chosen, tested_cycle);
 }
 
-void Copy::note_echo(schedule::Detector& detector, const wire::Answer& answer,
-                     Instant arrived) const {
+void Copy::note_echo(schedule::Detector& detector, const wire::Answer& answer, Instant arrived) {
+  if (context.devices != nullptr && answer.post >= wire::kFirstWitness &&
+      has_bit(roster().members(), kFirstWitnessVoter + answer.post - wire::kFirstWitness)) {
+    tie_breaker_heard = arrived;
+  }
   if (detector.testing() && answer.asked == tested_cycle) {
     detector.on_echo(arrived, answer.post == first_tested_post, context.services.paths);
   }

@@ -150,7 +150,7 @@ struct Copy {
   /// `is_covered`: this is the primary, and a standby can take over.
   bool suspects(schedule::Detector& detector, SeatIndex partner, Instant drained,
                 bool is_covered = false);
-  void note_echo(schedule::Detector& detector, const wire::Answer& answer, Instant arrived) const;
+  void note_echo(schedule::Detector& detector, const wire::Answer& answer, Instant arrived);
   void test_field(bool again);
   /// If one of two rivals asks with a newer base, asks the other to give up in its name.
   void pass_on(const wire::Dismiss& dismiss);
@@ -233,6 +233,8 @@ struct Copy {
   wire::PostIndex first_tested_post = 0;
   TestNames test_names;
   Cycle tested_cycle = 0;
+  /// With stock devices, when a witness of the roster last answered.
+  Instant tie_breaker_heard = Instant::min();
   /// The scan that it last took into a claim, without a word to its primary.
   Cycle unacknowledged = 0;
 

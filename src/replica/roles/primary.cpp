@@ -441,9 +441,7 @@ Turn Primary::proceed(Instant now) {
     recruiter_.need_seal(now);
   }
   const Turn turn = check_secure();
-  const Devices* const devices = copy_.context.devices;
-  if (devices != nullptr && paired && devices->paths.is_better(group_.seat_at(0)))
-    succession_.choose_at_once(now);
+  if (copy_.context.devices != nullptr) succession_.heed_device_paths(now);
   succession_.heed_late_report(now);
   return turn == Turn::stay && may_offer(now) ? Turn::offer : turn;
 }

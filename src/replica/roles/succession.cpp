@@ -1,5 +1,7 @@
 #include "replica/roles/succession.hpp"
 
+#include "replica/devices/devices.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -92,6 +94,24 @@ void Succession::choose_at_once(Instant now) {
   if (able == 0) return;
   successor_ = *Bits((able & willing) != 0 ? able & willing : able);
   recruiter_.narrow_to(successor_, now);
+}
+
+void Succession::heed_device_paths(Instant now) {
+  const Timing& timing = copy_.context.timing;
+  const auto is_better = [&](std::size_t place) {
+    return place < group_.size() && copy_.context.devices->paths.is_better(group_.seat_at(place));
+  };
+  second_better_since_ = is_better(1) ? std::min(second_better_since_, now) : kNever;
+  std::size_t place = 0;
+  if (!is_better(0) || !group_.standby(0).vouches()) {
+    // The first standby's answer may be just behind, and the controller would move on to it later.
+    if (now - timing.frame_retry < second_better_since_ || !group_.standby(1).vouches()) return;
+    place = 1;
+  }
+  if (group_.dismissing() || copy_.ledger().final != 0) return;
+  successor_ = group_.seat_at(place);
+  recruiter_.narrow_to(successor_, now);
+  if (group_.dismissing()) resign_at_ = std::min(resign_at_, now + timing.suspicion);
 }
 
 bool Succession::must_resign(Instant now) {

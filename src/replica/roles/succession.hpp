@@ -29,6 +29,8 @@ class Succession {
   void heed_late_report(Instant now);
   /// Picks a standby with no probe, as this host is about to exit.
   void choose_at_once(Instant now);
+  /// Picks a standby that reaches more stock devices than this copy, if there is one.
+  void heed_device_paths(Instant now);
   /// True, once, if no swap can be made because the third copy is silent too. The standby that
   /// hears more couplers then has to claim.
   bool must_resign(Instant now);
@@ -53,6 +55,8 @@ class Succession {
   SeatIndex successor_ = wire::kNoSeat;
   /// It heard couplers in the last scan, and this copy did not.
   SeatIndex reported_late_ = wire::kNoSeat;
+  /// Since when the second standby has reached more stock devices than this copy.
+  Instant second_better_since_ = kNever;
   /// When a successor that hears more couplers should have been offered the controller.
   Instant resign_at_ = kNever;
   Instant probe_ends_ = Instant::min();

@@ -13,10 +13,11 @@ from plant_case import PATIENCE_SECONDS, VPLC, PlantCase
 
 class StockCase(PlantCase):
     io = ""
+    size_in_hosts = 3
 
     def write_plant(self):
-        self.run_vplc("generate", self.folder, "--io", self.io, "--hosts", "3", "--controllers",
-                      "50ms=2,100ms=1", "--couplers", "3")
+        self.run_vplc("generate", self.folder, "--io", self.io, "--hosts", str(self.size_in_hosts),
+                      "--controllers", "50ms=2,100ms=1", "--couplers", "3")
 
     def drill_a_death(self, *options):
         report = self.drill("--duration", "3s", "--fault", "500ms:kill:host01:1s", *options)
@@ -27,6 +28,19 @@ class StockCase(PlantCase):
         for period in report["periods"]:
             self.assertGreater(period["gap_max_periods"], 1)
             self.assertGreater(period["input_age_max_periods"], 0)
+
+
+class TwoStandbys(StockCase):
+    io = "enip"
+    size_in_hosts = 4
+
+    def test_they_are_the_default_and_outlive_the_death_of_each_host(self):
+        faults = [word for number in range(4)
+                  for word in ("--fault", f"{500 + 2500 * number}ms:kill:host0{number + 1}:500ms")]
+        report = self.drill("--duration", "10s", *faults)
+        self.assertGreater(report["takeovers"], 0)
+        self.assertGreater(report["regroups"], 0)
+        self.assertGreater(report["outputs_checked"], 0)
 
 
 class Adapters(StockCase):
