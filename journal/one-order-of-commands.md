@@ -23,7 +23,7 @@ The primary's host sorts each write by the bits that it sets, so a structure, a 
 What had to be added against it:
 
 - **A stop that is written in a cycle** would refuse every start. From its third time it is idle, if it changes nothing. A panel's host still counts that series, since only it sees the connection. The primary counts it for all other clients.
-- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, or by the end of their own last stop if that is later. The end of that stop counts only if the mark is still its own. Another client's stop is missed if it comes after the start and before that client's own stop is made. One mark cannot tell the two apart.
+- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, or by the end of their own last stop if that is later. The end of that stop counts only if no other client's has come since the start arrived. So the answer to a stop names its mark and the one before it.
 - **The published status lags by up to 10 ms,** so an id that was fetched just after a stop's answer had the old mark. That answer now waits for the status.
 - **The kernel dates a request up to 20 ms late,** so a start that came just before a stop passed for later. It now counts as 20 ms older, and a stop is answered no sooner than that after its scan.
 - **An HTTP write counts as sent when it arrives.** `vplc start` goes by the connection's last answer. For writes that would refuse the first start on every idle connection after any stop.
@@ -34,7 +34,15 @@ A stop by MQTT or OPC UA keeps its place for 250 ms, so that a setpoint and a st
 
 The table of writes went by Modbus addresses and had 32 entries. It now has an entry for each variable that a panel can write, and every client's write enters it. The primary allocates it at its first write. The tickets of `write_order.hpp` stay apart: they cover every variable, and order calls that were given up.
 
-A repeat used to give way only to a change. It now gives way to any write but the third or a later one of a series. No rule can refuse those too, and still let anybody past a client that writes in a cycle.
+A repeat used to give way only to a change, so that a client which writes in a cycle kept nobody out.
+
+| A repeat gives way to | Verdict |
+|---|---|
+| Any write but the third or a later one of a series | Built first. It lost an operator's third entry of one value. We had thought that no rule could do better, but that holds only if every write is answered at once |
+| Any write | A quick cycle keeps every repeat out: `setpoint-every-write` |
+| Any write, and the cycle's writes wait while the refused panel has its turn. Chosen | A write that waits is not confirmed, so none is lost. It changes nothing, so the machine does not notice |
+
+The first turn lasts 0.4 s, which a panel's write can wait within its second. A panel that is slower gets a longer turn after its second refusal, in which a cycle's writes can fail. A block that changes another value in each cycle never waits, since it may carry a heartbeat. It can now keep a repeat out, which it would have overwritten in its next cycle anyway.
 
 ## Where presses lie
 
@@ -70,5 +78,4 @@ The testers' own loads ran again on three and four hosts, under kills, cuts, out
 
 ## What is left
 
-- A restart drops forces, and keeps retained values. So a retained `momentary` tag that is forced to TRUE at a power cut [stays TRUE after `vplc resume --start`](bugs/forced-button-stays-on-after-a-restart.md).
 - A third stop value in a row that changes nothing is taken for a cycle, even if an operator gave it. A start that races only that one is made.

@@ -3,6 +3,7 @@ import { performance } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { AttributeIds, StatusCodes } from "node-opcua";
 import { report } from "./log.js";
+import { OwnStops } from "./own-stops.js";
 import { literalOf } from "./values.js";
 import { OUTCOME_UNKNOWN, Write } from "./write.js";
 
@@ -23,9 +24,8 @@ const LONGEST_WAIT_OF_STOP_MS = 250;
  * @typedef {{items: Item[], asked: number, dropped: {starts: boolean, setpoints: boolean}}} Part
  */
 /**
- * A session's parts for one controller that are not over, and when the controller's latest stop was
- * last found to be the session's own.
- * @typedef {{open: Map<Part, Promise<void>>, stoppedAt: number}} Queue
+ * A session's parts for one controller that are not over, and the stops that it has made there.
+ * @typedef {{open: Map<Part, Promise<void>>, stops: OwnStops}} Queue
  */
 
 /**
@@ -142,7 +142,7 @@ export class Writer {
     const listed = this.feed.refreshList(terms.signal).catch(() => undefined);
     await Promise.all(
       [...parts].map(([controller, items]) => {
-        const queue = this.queues.get(controller) || { open: new Map(), stoppedAt: 0 };
+        const queue = this.queues.get(controller) || { open: new Map(), stops: new OwnStops() };
         this.queues.set(controller, queue);
         const part = { items, asked, dropped: { starts: false, setpoints: false } };
         const ahead = new Map(queue.open);
@@ -188,8 +188,7 @@ export class Writer {
       }
       const conclude = (/** @type {import("./write.js").Outcome} */ { status, body }) => {
         results[at] = status;
-        if (stops && status === StatusCodes.Good && !body.other_stop)
-          queue.stoppedAt = performance.now();
+        if (stops && status === StatusCodes.Good) queue.stops.note(body, performance.now());
         if (status === StatusCodes.Good)
           return this.noteConfirmed(tag.controller, body, write.host);
         // A client reads the tag to learn whether it was made.
@@ -201,7 +200,7 @@ export class Writer {
       const write = new Write(this.feed.hosts, host, tag.controller.name, { ...terms, wanted });
       const leave = stops ? () => {} : await takeRoom(tag.controller);
       // One at a time, since a host passes on only a few calls for ids at once.
-      const prepared = await write.prepare(Math.max(part.asked, queue.stoppedAt));
+      const prepared = await write.prepare(queue.stops.date(part.asked));
       host = write.host;
       const made = prepared.status === StatusCodes.Good ? write.make(tag.name, literal) : prepared;
       underWay.set(tag, Promise.resolve(made).finally(leave).then(conclude));

@@ -151,3 +151,19 @@ test("a start behind its own stop is dated by its arrival if another stop has co
   await Promise.all([write(["Run", false]), write(["Go", true])]);
   assert.ok(waited[1] >= 100);
 });
+
+test("so it is if another client's stop came just before its own", async () => {
+  for (const [age, isOwn] of [
+    [0, false],
+    [60e9, true],
+  ]) {
+    const ages = [];
+    const write = sessionWith([], async (headers) => {
+      if ("Vplc-Waited" in headers) ages.push(Number(headers["Vplc-Waited"]));
+      else await sleep(510);
+      return { cycle: 1, stop: { mark: 2, follows: 1, age } };
+    });
+    await Promise.all([write(["Run", false]), write(["Go", true])]);
+    assert.equal(ages[1] < 500, isOwn);
+  }
+});

@@ -300,6 +300,11 @@ Json describe(const Reply& reply) {
 
   if (reply.passed) json["passed"] = true;
   if (reply.other_stop) json["other_stop"] = true;
+  if (reply.stop) {
+    json["stop"] = {{"mark", reply.stop->mark},
+                    {"follows", reply.stop->follows},
+                    {"age", reply.stop->age.count()}};
+  }
   if (reply.stopped_for) json["stopped_for"] = reply.stopped_for->count();
   if (reply.marked_for) json["marked_for"] = reply.marked_for->count();
   return json;
@@ -328,6 +333,10 @@ Reply read_reply(const Json& json) {
     reply.ticket = Instant(Duration(json["ticket"].get<Duration::rep>()));
   reply.passed = json.value("passed", false);
   reply.other_stop = json.value("other_stop", false);
+  if (const auto stop = json.find("stop"); stop != json.end()) {
+    reply.stop = {stop->at("mark").get<std::uint32_t>(), stop->at("follows").get<std::uint32_t>(),
+                  std::max(Duration(stop->at("age").get<Duration::rep>()), Duration())};
+  }
   const auto take_age = [&](const char* key, std::optional<Duration>& age) {
     if (json.contains(key)) age = std::max(Duration(json[key].get<Duration::rep>()), Duration());
   };

@@ -34,6 +34,14 @@ struct TagInfo {
   bool constant = false;
 };
 
+/// A stop's place in the order of its controller's stops, each of which has a mark.
+struct MadeStop {
+  std::uint32_t mark = 0;
+  /// The stop before it, which is at least `age` ago.
+  std::uint32_t follows = 0;
+  Duration age{};
+};
+
 struct Reply {
   Result result = Result::unavailable;
   /// For people: why not, or what was done.
@@ -84,6 +92,8 @@ struct Reply {
   std::optional<Duration> marked_for;
   /// Of a write with a stop: the controller's latest stop may be another.
   bool other_stop = false;
+  /// Of a write that has made a stop.
+  std::optional<MadeStop> stop;
 
   [[nodiscard]] bool done() const { return result == Result::done; }
 };

@@ -158,7 +158,7 @@ void Errands::work(Queue& queue) {
       failures_.push_back({job->errand.write, "it has waited too long"});
     } else {
       job->is_begun = true;
-      const Instant asked = std::max(job->taken_at, queue.stopped_at);
+      const Instant asked = queue.stops.date(job->taken_at);
       const std::uint64_t before = cancellations_;
       lock.unlock();
       made = perform(*job, queue, asked, before);
@@ -200,9 +200,9 @@ Errands::Made Errands::perform(const Job& job, Queue& queue, Instant asked, std:
   const auto make = [&](stream::ExposedWrite write, const auto& begin_by) {
     write.asked = asked;
     client::Reply reply = attempt(write, begin_by, before);
-    if (has_stop(errand) && reply.done() && !reply.other_stop) {
+    if (has_stop(errand) && reply.done()) {
       const std::scoped_lock lock(mutex_);
-      queue.stopped_at = os::now();
+      queue.stops.note(reply, os::now());
     }
     return reply;
   };

@@ -12,6 +12,7 @@
 #include <map>
 
 #include "mqtt/command.hpp"
+#include "mqtt/own_stops.hpp"
 
 namespace vplc::mqtt {
 
@@ -60,9 +61,7 @@ class Errands {
   struct Queue {
     /// Each stays until it is over.
     Jobs jobs;
-    /// When the controller's latest stop was last found to be one of these. What waits behind that
-    /// was meant to follow it.
-    Instant stopped_at = Instant::min();
+    OwnStops stops;
     /// How many of the `workers` have not ended.
     std::size_t serving = 0;
     std::vector<std::future<void>> workers;

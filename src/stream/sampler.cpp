@@ -134,9 +134,10 @@ void Sampler::ask_for_those_due(Instant now) {
 
 bool Sampler::select(std::uint32_t item, std::uint64_t edition) {
   Watch& watch = watches_[item];
-  if (watch.selection && watch.selection->edition() == edition && !watch.selection->could_grow())
-    return true;
   const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(watch.controller);
+  if (loaded && watch.selection && watch.selection->edition() == edition &&
+      watch.selection->is_of(*loaded) && !watch.selection->could_grow())
+    return true;
   const std::shared_ptr<const plant::Plant> plant = plant_();
   const plant::Controller* const described = plant->find_controller(watch.controller);
   if (!loaded || described == nullptr) return false;

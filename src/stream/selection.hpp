@@ -21,6 +21,10 @@ class Selection {
   bool look_up(Instant until);
 
   [[nodiscard]] std::uint64_t edition() const { return edition_; }
+  /// Two programs of one edition may differ in how their values are shown, as by `strings`.
+  [[nodiscard]] bool is_of(const plant::Loaded& loaded) const {
+    return loaded.program == loaded_.program;
+  }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   /// Whether its couplers' inputs are still in these places. A rebuild may keep the edition.
   [[nodiscard]] bool fits(const IoMap& io) const { return inputs_of(io) == inputs_; }

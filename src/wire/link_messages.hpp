@@ -111,8 +111,8 @@ struct Origin {
   std::uint64_t halt = 0;
   static constexpr std::uint64_t kRehearsed = 1U << 30;
   static constexpr std::uint64_t kDiffers = 1U << 29;
-  /// Unless 0, the period that its scans may have. Only a sender whose settings change says it.
-  /// On the wire it is the upper half of `halt`.
+  /// Unless 0, the period that its scans may have. Release 0.8.0 says it only once its settings
+  /// change. On the wire it is the upper half of `halt`.
   std::uint32_t period_us = 0;
 
   void pack() { halt |= std::uint64_t{period_us} << 32; }

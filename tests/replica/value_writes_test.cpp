@@ -39,6 +39,12 @@ class Values : public testing::Test {
   [[nodiscard]] bool refuses(const Write& write) const {
     return writes_.may_undo_another(write.panel.value_or(PanelCommand()), write.bytes);
   }
+  void refuse(const Write& write, Duration time) {
+    writes_.note_refused(write.panel.value_or(PanelCommand()), write.bytes, at(time));
+  }
+  [[nodiscard]] bool waits(const Write& write, Duration time) const {
+    return writes_.must_wait(write, image_, at(time));
+  }
 
   ValueWrites writes_{Instant::min()};
   const Bytes image_ = Bytes(kCount + 1);
@@ -54,19 +60,41 @@ TEST_F(Values, APanelGivesWayToAnyOtherClientsWriteSinceItsLastAnswer) {
   EXPECT_FALSE(refuses({1, 1s, 1}));
 }
 
-TEST_F(Values, ARepeatGivesWayToAllButACycle) {
-  make({1, 0s, 0, 80}, 0s);
-  writes_.note_refused(Write(2, 0s).panel.value_or(PanelCommand()), at(500ms));
-  make({1, 0s}, 1500ms);
-  EXPECT_TRUE(refuses({2, 1s})) << "an operator has entered the value once more";
-  make({1, 0s}, 3s);
-  EXPECT_FALSE(refuses({2, 2s}));
-  EXPECT_TRUE(refuses({3, 2s})) << "it is no repeat";
-  Write late(2, 2s);
-  late.panel = {.connection = 2, .heard = at(2s), .arrived = at(1min), .written = {0, 1}};
-  EXPECT_TRUE(refuses(late));
-  make({1, 0s, 0, 81}, 3s);
-  EXPECT_TRUE(refuses({2, 2s}));
+TEST_F(Values, ARepeatGivesWayEvenToACycle) {
+  for (const Duration time : {0ms, 100ms, 200ms}) make({1, 0s}, time);
+  refuse({2, 0s, 0, 50}, 500ms);
+  make({1, 0s}, 2s);
+  EXPECT_TRUE(refuses({2, 1s, 0, 50}));
+}
+
+TEST_F(Values, ACycleWaitsWhileARefusedPanelHasItsTurn) {
+  for (const Duration time : {0ms, 100ms, 200ms}) make({1, 0s}, time);
+  refuse({2, 0s, 0, 50}, 300ms);
+  for (const std::uint32_t other : {0, 1}) EXPECT_TRUE(waits({other, 0s}, 400ms));
+  EXPECT_FALSE(waits({2, 0s}, 400ms)) << "it is its own turn";
+  EXPECT_FALSE(waits({1, 0s, 0, 81}, 400ms)) << "it changes the value";
+  EXPECT_FALSE(waits({1, 0s, 1}, 400ms)) << "it is another value";
+  EXPECT_FALSE(waits({1, 0s}, 700ms)) << "the turn is over";
+  Write stop(1, 0s);
+  stop.intent.stops = true;
+  EXPECT_FALSE(waits(stop, 400ms));
+  make({2, 350ms, 0, 50}, 500ms);
+  EXPECT_FALSE(waits({1, 0s}, 600ms)) << "the repeat has been made";
+}
+
+TEST_F(Values, APanelThatIsSlowToRepeatGetsALongerTurn) {
+  for (const Duration time : {0ms, 100ms, 200ms}) make({1, 0s}, time);
+  refuse({2, 0s, 0, 50}, 300ms);
+  make({1, 0s}, 2s);
+  refuse({2, 0s, 0, 50}, 2300ms);
+  EXPECT_TRUE(waits({1, 0s}, 4500ms));
+  EXPECT_FALSE(waits({1, 0s}, 5s));
+}
+
+TEST_F(Values, NobodyWaitsWhereThereIsNoCycle) {
+  make({1, 0s}, 0s);
+  refuse({2, 0s, 0, 50}, 300ms);
+  EXPECT_FALSE(waits({1, 0s}, 400ms));
 }
 
 TEST_F(Values, NoneIsForgottenAndPanelsWithTheirOwnValuesRefuseNoOther) {

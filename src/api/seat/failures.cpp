@@ -141,7 +141,9 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
                      "another of its hosts back");
     case Outcome::not_yet:
       return failure(client::Result::unavailable,
-                     "takes no press until its tasks have seen the last one end");
+                     request.presses.empty()
+                         ? "has that value already, and waits for a panel to repeat its write"
+                         : "takes no press until its tasks have seen the last one end");
     case Outcome::not_running:
       return failure(
           client::Result::refused,

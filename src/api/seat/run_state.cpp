@@ -254,6 +254,7 @@ client::Reply restart(SeatVisit& visit) {
   request->force = force;
   request->starts = visit.call().starts;
   request->former_hosts_let_go = let_go;
+  release_buttons(visit, request->bytes);
   if (request->force) request->off_posts = posts_named(visit.controller().io, visit.call().value);
   request->deadline += kSeatPatience;  // Most of its hosts' disks must sync, however slowly.
   return visit.submit(request, [&] {

@@ -140,7 +140,7 @@ client::Reply write_tags(SeatVisit& visit) {
   client::Reply reply = visit.submit(request, [&] { return visit.perform(request); });
   if (!reply.done()) return reply;
   visit.await_seat([&] { return visit.shows_stop_of(*request); });
-  reply.other_stop = visit.shows_other_stop_than(*request);
+  visit.place_stop_of(*request, reply);
   return reply;
 }
 

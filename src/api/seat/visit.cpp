@@ -105,8 +105,11 @@ bool SeatVisit::shows_stop_of(const replica::Request& request) const {
   return seat.role != Role::primary || (seat.cycle >= request.scan.cycle && is_old);
 }
 
-bool SeatVisit::shows_other_stop_than(const replica::Request& request) const {
-  return request.intent.stops && backend_.seat(controller_.id).stop_mark != request.made_mark;
+void SeatVisit::place_stop_of(const replica::Request& request, client::Reply& reply) const {
+  if (!request.intent.stops || !reply.done()) return;
+  reply.other_stop = backend_.seat(controller_.id).stop_mark != request.made_mark;
+  if (request.made_mark != replica::kNoStopMark)
+    reply.stop = {request.made_mark, request.replaced_mark, os::now() - request.replaced_by};
 }
 
 bool SeatVisit::may_never_rest() const {

@@ -38,8 +38,8 @@ class SeatVisit {
   /// False while the published status is older than the request's stop, or that is more recent than
   /// kDoubtOfArrival. Its answer must wait for both, or a start that follows it could be refused.
   [[nodiscard]] bool shows_stop_of(const replica::Request& request) const;
-  /// Once that is true: client::Reply::other_stop.
-  [[nodiscard]] bool shows_other_stop_than(const replica::Request& request) const;
+  /// Once that is true: tells a write's sender where its stop lies among the controller's stops.
+  void place_stop_of(const replica::Request& request, client::Reply& reply) const;
 
   /// What else was so in the scan that an image is from.
   struct SameScan {

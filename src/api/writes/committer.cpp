@@ -122,7 +122,7 @@ std::pair<Committer::Jobs, Instant> Committer::take_ended() {
       continue;
     }
     job->reply = job->visit->reply_to(*job->request, *outcome);
-    job->reply.other_stop = job->reply.done() && job->visit->shows_other_stop_than(*job->request);
+    job->visit->place_stop_of(*job->request, job->reply);
     --counts_[job->visit->controller().id];
     patch_bytes_ -= job->request->bytes.size();
     ended.splice(ended.end(), open_, job);

@@ -17,7 +17,7 @@ constexpr double kMostBytesUnacknowledged = 256;
 constexpr double kScansPerAcknowledgement = 32;
 constexpr double kLeastMessagesPerReceiversScan = 4;
 /// A message's own fields, and the number of a block.
-constexpr double kMessageBytes = 40;
+constexpr double kMessageBytes = 46;
 constexpr double kBytesPerBlock = 2;
 /// What a receiver's scan changes of its note on one sender.
 constexpr double kNoteBytes = 8;

@@ -294,12 +294,13 @@ MaybeOutcome Clients::judge(Request& request, Image& image, Instant now, bool wi
   if (!request.presses.empty() &&
       (!has_room_for(request, image.ledger()) || (winds_down && !presses_only_stops(request))))
     return Outcome::not_yet;
+  if (values_.must_wait(request, image.program(), now)) return Outcome::not_yet;
   if (!request.panel || request.is_only_stop()) return std::nullopt;
   const bool changes =
       !request.presses.empty() || !wire::change_nothing(request.bytes, image.program());
   request.missed_write = changes && values_.may_undo_another(*request.panel, request.bytes);
   if (!request.missed_write) return std::nullopt;
-  values_.note_refused(*request.panel, now);
+  values_.note_refused(*request.panel, request.bytes, now);
   return Outcome::overtaken;
 }
 
@@ -325,6 +326,8 @@ ByteView Clients::make(Request& request, Image& image, Instant now) {
   if (request.panel && request.panel->idle)
     request.panel->idle = !presses_stop && wire::change_nothing(patches, image.program());
   wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
+  request.replaced_mark = ledger.stop_mark;
+  request.replaced_by = std::min(image.write_dates().of_stop(ledger), now);
   obey(request, stops, image);
   if (stops) request.made_mark = ledger.stop_mark;
   return patches;

@@ -51,7 +51,8 @@ enum class Outcome : std::uint8_t {
   step_active,
   /// Only one disk could have had the write, since there is no standby. Nothing was done.
   no_standby,
-  /// It presses a button, and an earlier press is not over. Nothing was done, so repeat it soon.
+  /// It presses a button, and an earlier press is not over. Or it changes no value, and waits for a
+  /// panel's repeat. Nothing was done, so repeat it soon.
   not_yet,
   /// It presses a button, and the program does not run. Nothing was done.
   not_running,
@@ -157,7 +158,7 @@ class Request {
   /// Read: further parts, copied after it in turn.
   std::vector<Region> more_regions;
   std::optional<Sampling> sampling;
-  /// Write: a run of wire::Patch.
+  /// Write: a run of wire::Patch. Restart: the same, made if the stored state had forces.
   Bytes bytes;
   /// Write and restart: the same in each attempt at one change, and not 0.
   std::uint64_t id = 0;
@@ -225,6 +226,9 @@ class Request {
   bool missed_write = false;
   /// Result of a write: the Ledger::stop_mark that this attempt has made, if any.
   std::uint32_t made_mark = kNoStopMark;
+  /// With that: the mark before it, and the time by which that stop had been made.
+  std::uint32_t replaced_mark = kNoStopMark;
+  Instant replaced_by;
   /// Result of a read: the time that the timers saw in that scan. Write: the time that its
   /// `moments` count from.
   Duration time{};

@@ -3,6 +3,13 @@
 namespace vplc::replica {
 namespace {
 
+/// A panel's write that waits so long is still made within its second.
+constexpr Duration kFirstTurn = std::chrono::milliseconds(400);
+
+std::uint32_t writer_of(const Request& request) {
+  return request.panel ? request.panel->connection : 0;
+}
+
 bool changes(const wire::Patch& patch, ByteView image) {
   for (std::size_t at = 0; at < patch.bytes.size(); ++at) {
     if (((image[patch.offset + at] ^ patch.bytes[at]) & patch.mask) != 0) return true;
@@ -17,7 +24,8 @@ bool is_stop_value(const Request& request, std::uint32_t index) {
 }  // namespace
 
 void ValueWrites::History::note(std::uint32_t connection, bool changes, Instant now) {
-  if (!series.note(changes, now)) renewed = now;
+  series.note(changes, now);
+  turn_ends = Instant::min();
   if (connection != writer) written_by_other = written;
   writer = connection;
   written = now;
@@ -38,8 +46,7 @@ bool ValueWrites::History::is_idle_stop(const Request& request, Instant now) con
          (request.panel->address == panel_address && panel_stops.would_go_on(now));
 }
 
-ValueWrites::ValueWrites(Instant until)
-    : of_any_{.written = until, .written_by_other = until, .renewed = until} {}
+ValueWrites::ValueWrites(Instant until) : of_any_{.written = until, .written_by_other = until} {}
 
 void ValueWrites::watch(const std::shared_ptr<const WatchedValues>& values) {
   if (values == values_) return;
@@ -55,14 +62,10 @@ bool ValueWrites::may_undo_another(const PanelCommand& panel, ByteView patches) 
   // The kernel may date a connection's opening late by a tick.
   constexpr Duration kTick = std::chrono::milliseconds(10);
   const Instant sent_after = panel.heard > panel.opened ? panel.heard : panel.opened - kTick;
-  const bool is_repeat = std::ranges::any_of(refusals_, [&](const Refusal& refusal) {
-    return refusal.is_of(panel) && refusal.time <= panel.heard &&
-           refusal.time > panel.arrived - kLongestPanelDelay;
-  });
   const auto is_later = [&](const History& history) {
     const Instant others =
         history.writer == panel.connection ? history.written_by_other : history.written;
-    return (is_repeat ? std::min(others, history.renewed) : others) >= sent_after;
+    return others >= sent_after;
   };
   if (values_ == nullptr) return is_later(of_any_);
   bool any = false;
@@ -72,9 +75,34 @@ bool ValueWrites::may_undo_another(const PanelCommand& panel, ByteView patches) 
   return any;
 }
 
-void ValueWrites::note_refused(const PanelCommand& panel, Instant now) {
+void ValueWrites::note_refused(const PanelCommand& panel, ByteView patches, Instant now) {
   const auto rank = [&](const Refusal& each) { return std::pair(!each.is_of(panel), each.time); };
-  *std::ranges::min_element(refusals_, {}, rank) = {panel.connection, panel.written, now};
+  Refusal& last = *std::ranges::min_element(refusals_, {}, rank);
+  // A panel that was too slow for its last turn gets one that is long enough.
+  const bool is_repeat = last.is_of(panel) && last.time > now - kLongestPanelDelay;
+  const Duration turn = kFirstTurn + (is_repeat ? now - last.time : Duration());
+  last = {panel.connection, panel.written, now};
+  if (values_ == nullptr) return;
+  for_each_written(*values_, patches, [&](std::uint32_t index, const wire::Patch& /*part*/) {
+    History& history = histories_[index];
+    if (!history.series.would_go_on(now) || history.turn_ends > now + turn) return;
+    history.turn_ends = now + turn;
+    history.turn_of = panel.connection;
+  });
+}
+
+bool ValueWrites::must_wait(const Request& request, ByteView image, Instant now) const {
+  if (values_ == nullptr || request.command != RunCommand::none || !request.presses.empty())
+    return false;
+  bool spoils_a_turn = false;
+  for_each_written(*values_, request.bytes, [&](std::uint32_t index, const wire::Patch& /*part*/) {
+    const History& history = histories_[index];
+    spoils_a_turn |= now < history.turn_ends && history.turn_of != writer_of(request) &&
+                     !is_stop_value(request, index);
+  });
+  // A stop that is no part of a cycle must order the starts at once.
+  return spoils_a_turn && wire::change_nothing(request.bytes, image) &&
+         (!request.intent.stops || has_only_idle_stops(request, image, now));
 }
 
 bool ValueWrites::has_only_idle_stops(const Request& request, ByteView image, Instant now) const {
@@ -88,7 +116,7 @@ bool ValueWrites::has_only_idle_stops(const Request& request, ByteView image, In
 }
 
 void ValueWrites::note_made(const Request& request, ByteView image, Instant now) {
-  const std::uint32_t writer = request.panel ? request.panel->connection : 0;
+  const std::uint32_t writer = writer_of(request);
   for (Refusal& refusal : std::span(refusals_).first(request.panel ? refusals_.size() : 0)) {
     if (refusal.is_of(*request.panel)) refusal = {};
   }

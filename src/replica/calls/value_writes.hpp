@@ -2,8 +2,9 @@
 //
 // Modbus carries no time. So a panel's write that changes a value is refused if any other client
 // has written that value since the connection's last answer, since the panel's may have been sent
-// first. Its repeat is refused in the same way, except for a write that only goes on with a series:
-// a client that writes one value in a cycle must not keep out all others. spec/panels models this.
+// first. A client that writes one value in a cycle would keep out every repeat. So the refused
+// panel gets a turn, in which such writes wait. They change nothing, and are not confirmed
+// meanwhile. spec/panels models this.
 #pragma once
 
 #include <array>
@@ -25,7 +26,10 @@ class ValueWrites {
 
   /// Whether another client may have written one of the values after the panel sent its `patches`.
   [[nodiscard]] bool may_undo_another(const PanelCommand& panel, ByteView patches) const;
-  void note_refused(const PanelCommand& panel, Instant now);
+  /// Gives the panel its turn at those of the values that another client writes in a cycle.
+  void note_refused(const PanelCommand& panel, ByteView patches, Instant now);
+  /// Whether the write would change nothing in `image`, and would spoil a panel's turn.
+  [[nodiscard]] bool must_wait(const Request& request, ByteView image, Instant now) const;
   /// Whether the write's stop values are in `image` already, and only go on with a series. Such a
   /// write says nothing of what an operator wants.
   [[nodiscard]] bool has_only_idle_stops(const Request& request, ByteView image, Instant now) const;
@@ -39,9 +43,10 @@ class ValueWrites {
     Instant written = Instant::min();
     /// The last write by another than `writer`.
     Instant written_by_other = Instant::min();
-    /// The last write that did not only go on with a series.
-    Instant renewed = Instant::min();
     WriteSeries series;
+    /// A refused panel has its turn until then, or until the next write.
+    Instant turn_ends = Instant::min();
+    std::uint32_t turn_of = 0;
     /// Of its stop value, by clients other than panels.
     WriteSeries stops;
     /// The same by the last panel that wrote it, which may connect anew for each write.

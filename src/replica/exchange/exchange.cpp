@@ -109,8 +109,8 @@ void Exchange::release(const Copy& copy) {
   }
   const Ledger& ledger = copy.ledger();
   newest_.run_began = ledger.run_began;
-  if (context_.editions.newest().settings || context_.edition_of(ledger).settings)
-    newest_.period_us = std::chrono::ceil<std::chrono::microseconds>(context_.pace()).count();
+  // A receiver may take up a shorter period of this sender before the sender has heard of it.
+  newest_.period_us = std::chrono::ceil<std::chrono::microseconds>(context_.pace()).count();
   newest_.halt = awaits_only_links(ledger) ? inflow_.halt() : ledger.halted() ? 1 : 0;
   if (deliveries_.empty()) return;
   const Instant now = context_.now();

@@ -9,6 +9,7 @@
 #include "replica/start/evidence.hpp"
 #include "replica/start/runs.hpp"
 #include "st/lost_scans.hpp"
+#include "wire/patch.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -35,6 +36,16 @@ constexpr std::int64_t kLeastTicksPerGain = 32;
 constexpr Duration kShortestPeriod = 500us;
 /// A running copy's disk is no further behind, unless an alarm says so.
 constexpr Duration kOldestSave = 1s;
+
+/// A retained button has the value of a force that the restart drops. If the patches that release
+/// the buttons are for another program, the run begins stopped, and its start releases them.
+void release_forced_buttons(Request& restart, const Edition& edition, ByteSpan state) {
+  if (restart.edition == edition.id) {
+    wire::apply_patches(restart.bytes, state.subspan(kLedgerBytes), [](Region) {});
+  } else if (!restart.bytes.empty()) {
+    restart.starts = false;
+  }
+}
 
 Duration idle_pause(Duration waited) {
   return std::min(waited / 4, kLongestIdlePause);
@@ -708,6 +719,7 @@ std::optional<Launch> Starter::launch() {
     // The forces are gone, and one may have held a motor off.
     if (request_ != nullptr) {
       request_->lost_forces = saved.force_count;
+      if (saved.force_count != 0) release_forced_buttons(*request_, edition, restored.state);
     } else if (saved.force_count != 0) {
       ledger.stopped |= kStoppedByOperator;
     }

@@ -7,7 +7,6 @@ import select
 import struct
 
 from calls.test_order import OrderCase
-from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -153,8 +152,7 @@ class PressesTest(OrderCase):
         self.start("up", self.plant)
         self.wait_for_state("lost")
         self.run_vplc("resume", self.plant, "line", "--start")
-        with known_bug("forced-button-stays-on-after-a-restart", "stays on"):
-            self.assertEqual(self.value("Start"), "FALSE", "it stays on")
+        self.assertEqual(self.value("Start"), "FALSE")
 
     def test_a_start_that_a_frozen_host_holds_does_not_follow_a_later_stop(self):
         self.up()

@@ -1,6 +1,7 @@
 """The order of several panels' setpoints."""
 
 import struct
+import threading
 import time
 
 from calls.test_order import OrderCase
@@ -96,15 +97,38 @@ class SetpointsTest(OrderCase):
 
         self.assertFalse(any(is_overwritten() for _ in range(5)), "the held one came last")
 
+    def get_past(self, cycle):
+        """A panel repeats its write four times a second, while `cycle` writes with no pause."""
+        panel, over, made = self.panel("host1", "101"), threading.Event(), []
+
+        def go_on():
+            while not over.is_set():
+                made.append(cycle())
+
+        def is_made_after_a_pause():
+            time.sleep(0.25)
+            return self.is_made(panel, setpoint(3))
+
+        thread = threading.Thread(target=go_on)
+        thread.start()
+        try:
+            self.wait_for(lambda: sum(made) >= 3, "the cycle")
+            self.wait_for(is_made_after_a_pause, "the repeat")
+            self.wait_for(lambda: self.value("Speed") == "7", "the cycle to go on")
+        finally:
+            over.set()
+            thread.join()
+
     def test_a_cycle_is_not_starved_by_a_panel_that_connects_for_each_write(self):
-        cyclic = self.panel("host1", "101")
-
-        def are_both_made():
+        def connect_and_write():
             with self.panel("host2", "102") as other:
-                self.wait_for(lambda: self.is_made(other, setpoint(7)), "the other's setpoint")
-            return self.is_made(cyclic, setpoint(3))
+                return self.is_made(other, setpoint(7))
 
-        self.wait_for(are_both_made, "a write of the cycle")
+        self.get_past(connect_and_write)
+
+    def test_a_repeat_gets_past_a_cycle_with_no_pause(self):
+        other = self.panel("host2", "102")
+        self.get_past(lambda: self.is_made(other, setpoint(7)))
 
     def test_a_stop_is_made_beside_a_refused_setpoint(self):
         block = struct.pack(">HHHBBHHBHH", 1, 0, 11, 1, 16, 0, 2, 4, 0, 1)

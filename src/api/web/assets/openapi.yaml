@@ -666,6 +666,13 @@ components:
         ticket: {type: integer, description: Used between hosts}
         passed: {type: boolean, description: Used between hosts}
         other_stop: {type: boolean, description: "Of a write with a stop value: the controller's latest stop may be another"}
+        stop:
+          type: object
+          description: Of a write that has made a stop. It tells a client's queue whether another client's stop came between its own
+          properties:
+            mark: {type: integer, description: Names this stop}
+            follows: {type: integer, description: Names the stop before it}
+            age: {type: integer, description: That stop is at least so many ns ago}
         marked_for: {type: integer, description: Used between hosts}
         stopped_for: {type: integer, description: "With an id: the stop or fault that it may end is at least so many nanoseconds old"}
     Tag:
