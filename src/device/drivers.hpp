@@ -32,6 +32,9 @@ class Drivers {
   [[nodiscard]] Filters& filters();
   [[nodiscard]] enip::Stations& stations();
 
+  /// How many the thread drives, or stands by for.
+  std::size_t devices = 0;
+
  private:
   struct Shared;
   std::unique_ptr<Shared> shared_;

@@ -14,23 +14,26 @@ struct Turn {
   std::shared_ptr<Loop::Task> task;
   /// As of its last step.
   Waits awaited{};
+  std::size_t devices = 0;
   bool is_taken = true;
-  bool has_leisure = false;
+  std::optional<Haste> leisure{};
 };
 
 /// Gives the next step's leisure to the task that has waited longest, or wakes when there is some.
-void deal_leisure(std::vector<Turn>& turns, Leisure& leisure, Waits& waits) {
-  const auto first = std::ranges::min_element(
-      turns, {}, [](const Turn& turn) { return turn.awaited.leisure_since(); });
-  if (first == turns.end() || first->awaited.leisure_since() == kNever) return;
-  const Instant now = os::now();
-  const Instant next = leisure.next(first->awaited.leisure_since(), waits.due(), now);
-  waits.until(next);
-  if (next > now) return;
-  std::size_t devices = 0;
-  for (const Turn& turn : turns) devices += turn.task->devices();
-  leisure.take(devices, now);
-  first->is_taken = first->has_leisure = true;
+void deal_leisure(std::vector<Turn>& turns, std::size_t devices, Leisure& leisure, Waits& waits) {
+  for (const Haste haste : {Haste::pressing, Haste::rationed}) {
+    const auto since = [haste](const Turn& turn) { return turn.awaited.leisure_since(haste); };
+    const auto first = std::ranges::min_element(turns, {}, since);
+    if (first == turns.end() || since(*first) == kNever) continue;
+    const Instant now = os::now();
+    const Instant next = leisure.next(haste, since(*first), waits.due(), now);
+    waits.until(next);
+    if (next > now) continue;
+    leisure.take(haste, devices, now);
+    first->is_taken = true;
+    first->leisure = haste;
+    return;
+  }
 }
 
 }  // namespace
@@ -62,22 +65,25 @@ void Loop::run(const std::stop_token& stop) {
     }
     for (Turn& turn : turns) {
       turn.is_taken = turn.task->take_turn() || turn.is_taken || waits.has_met(turn.awaited);
-      waits.ration(std::exchange(turn.has_leisure, false));
+      waits.deal(std::exchange(turn.leisure, std::nullopt));
       if (turn.is_taken && !turn.task->step(drivers, waits, os::now())) turn.task.reset();
     }
     drivers.flush();
     std::erase_if(turns, [](const Turn& turn) { return !turn.task; });
     if (is_stopping && turns.empty()) return;
+    drivers.devices = 0;
     // Only now, since one task's step can make another due.
     for (Turn& turn : turns) {
       if (std::exchange(turn.is_taken, false)) {
         turn.awaited.forget();
         turn.task->await(turn.awaited);
+        turn.devices = turn.task->devices();
       }
       waits.add(turn.awaited);
+      drivers.devices += turn.devices;
     }
     waits.until(drivers.filters().renew(waits.woke_at()));
-    deal_leisure(turns, leisure, waits);
+    deal_leisure(turns, drivers.devices, leisure, waits);
     waits.add(bell_.get(), POLLIN);
     waits.wait();
     eventfd_t rings = 0;

@@ -8,7 +8,7 @@ namespace vplc::device {
 
 void Waits::wait() {
   const Instant now = os::now();
-  until(leisure_since_);
+  until(std::ranges::min(leisure_since_));
   const timespec limit = os::to_timespec(std::max(due_, now) - now);
   ppoll(watched_.data(), watched_.size(), due_ == kNever ? nullptr : &limit, nullptr);
   woke_at_ = os::now();
@@ -28,7 +28,8 @@ void Waits::add(const Waits& others) {
 
 void Waits::forget() {
   watched_.clear();
-  due_ = early_ = leisure_since_ = kNever;
+  due_ = early_ = kNever;
+  leisure_since_.fill(kNever);
 }
 
 bool Waits::is_ready(int descriptor) const {

@@ -3,10 +3,13 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <array>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/time.hpp"
+#include "device/leisure.hpp"
 
 namespace vplc::device {
 
@@ -20,23 +23,29 @@ class Waits {
     early_ = std::min(early_, early);
   }
   /// For work that can wait for a gap: see leisure.hpp. Whoever has waited longest comes first.
-  void at_leisure(Instant since) { leisure_since_ = std::min(leisure_since_, since); }
+  void at_leisure(Instant since, Haste haste = Haste::rationed) {
+    leisure_since_[static_cast<std::size_t>(haste)] = std::min(leisure_since(haste), since);
+  }
   /// `events` are poll's. Several may add one descriptor.
   void add(int descriptor, short events) { watched_.push_back({descriptor, events, 0}); }
   void add(const Waits& others);
   void forget();
   [[nodiscard]] Instant due() const { return due_; }
-  [[nodiscard]] Instant leisure_since() const { return leisure_since_; }
+  [[nodiscard]] Instant leisure_since(Haste haste) const {
+    return leisure_since_[static_cast<std::size_t>(haste)];
+  }
 
   /// Sleeps until the first of them, and forgets them all. It may return early.
   void wait();
   /// Whether the descriptor was ready. Only the first to ask is told so.
   bool take(int descriptor);
-  /// Whether one piece of such work may be done now. It always may, unless that is rationed.
-  bool take_leisure() { return !is_rationed_ || std::exchange(has_leisure_, false); }
-  void ration(bool has_leisure) {
-    is_rationed_ = true;
-    has_leisure_ = has_leisure;
+  /// Whether one piece of such work may be done now. It always may, unless a Loop deals them out.
+  bool take_leisure(Haste haste = Haste::rationed) {
+    return !is_dealt_ || (leisure_ == haste && std::exchange(leisure_, std::nullopt));
+  }
+  void deal(std::optional<Haste> leisure) {
+    is_dealt_ = true;
+    leisure_ = leisure;
   }
   /// Whether any of those has come, and has not been taken.
   [[nodiscard]] bool has_met(const Waits& others) const;
@@ -49,9 +58,10 @@ class Waits {
   Instant woke_at_ = Instant::min();
   Instant due_ = kNever;
   Instant early_ = kNever;
-  Instant leisure_since_ = kNever;
-  bool is_rationed_ = false;
-  bool has_leisure_ = false;
+  /// By Haste.
+  std::array<Instant, 2> leisure_since_{kNever, kNever};
+  bool is_dealt_ = false;
+  std::optional<Haste> leisure_;
   std::vector<pollfd> watched_;
   /// By descriptor.
   std::vector<bool> ready_;

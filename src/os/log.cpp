@@ -2,13 +2,16 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
 
-#include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <thread>
 
+#include "os/descriptor.hpp"
 #include "os/stop_signals.hpp"
 
 namespace vplc::os {
@@ -33,6 +36,26 @@ bool write_whole(int descriptor, std::string_view text) {
   return true;
 }
 
+/// A thread that waits for it lends its priority to the one that has it. So a thread for devices
+/// never waits while the log's thread, which has no such priority, is kept from its CPU.
+class LendingMutex {
+ public:
+  LendingMutex() {
+    pthread_mutexattr_t attributes;
+    pthread_mutexattr_init(&attributes);
+    pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
+    pthread_mutex_init(&mutex_, &attributes);
+  }
+  LendingMutex(const LendingMutex&) = delete;
+  LendingMutex& operator=(const LendingMutex&) = delete;
+
+  void lock() { pthread_mutex_lock(&mutex_); }
+  void unlock() { pthread_mutex_unlock(&mutex_); }
+
+ private:
+  pthread_mutex_t mutex_{};
+};
+
 }  // namespace
 
 class BackgroundLog::Queue {
@@ -45,7 +68,7 @@ class BackgroundLog::Queue {
       bytes_ += line.size();
       entries_.push_back({std::exchange(turned_away_, 0), std::move(line)});
     }
-    changed_.notify_all();
+    wake();
   }
 
   void write_to(int descriptor) {
@@ -61,10 +84,12 @@ class BackgroundLog::Queue {
   }
 
   void close() {
-    std::unique_lock lock(mutex_);
-    closed_ = true;
-    changed_.notify_all();
-    changed_.wait_for(lock, kLastChance, [this] { return ended_; });
+    {
+      const std::scoped_lock lock(mutex_);
+      closed_ = true;
+      wake();
+    }
+    std::ignore = ended_.get_future().wait_for(kLastChance);
   }
 
  private:
@@ -73,34 +98,42 @@ class BackgroundLog::Queue {
     std::string line;
   };
 
+  /// A condition variable would do, but whoever signals one may have to wait for its waiter.
+  void wake() {
+    if (std::exchange(sleeps_, false)) eventfd_write(bell_.get(), 1);
+  }
+
   std::optional<Entry> next() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return closed_ || !entries_.empty() || turned_away_ > 0; });
-    if (!entries_.empty()) {
-      Entry entry = std::move(entries_.front());
-      entries_.pop_front();
-      bytes_ -= entry.line.size();
-      return entry;
+    for (eventfd_t rings = 0;; eventfd_read(bell_.get(), &rings)) {
+      const std::scoped_lock lock(mutex_);
+      if (!entries_.empty()) {
+        Entry entry = std::move(entries_.front());
+        entries_.pop_front();
+        bytes_ -= entry.line.size();
+        return entry;
+      }
+      if (turned_away_ > 0) return Entry{std::exchange(turned_away_, 0), ""};
+      if (closed_) break;
+      sleeps_ = true;
     }
-    if (turned_away_ > 0) return Entry{std::exchange(turned_away_, 0), ""};
-    ended_ = true;
-    changed_.notify_all();
+    ended_.set_value();
     return std::nullopt;
   }
 
-  std::mutex mutex_;
-  std::condition_variable changed_;
+  LendingMutex mutex_;
+  Descriptor bell_{checked(eventfd(0, EFD_CLOEXEC), "eventfd")};
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
   /// Since the last entry was added.
   std::uint64_t turned_away_ = 0;
   bool closed_ = false;
-  bool ended_ = false;
+  bool sleeps_ = false;
+  std::promise<void> ended_;
 };
 
 namespace {
 
-std::mutex present_mutex;
+LendingMutex present_mutex;
 std::shared_ptr<BackgroundLog::Queue> present;
 
 std::shared_ptr<BackgroundLog::Queue> present_queue() {

@@ -12,9 +12,16 @@ template <typename Value>
 class Newest {
  public:
   void store(const Value& value) {
-    slots_[written_] = value;
-    written_ = spare_.exchange(written_ | kUnread) & ~kUnread;
+    draft(value);
+    commit();
   }
+  /// The two halves of `store`. The second waits until this CPU owns all that the first has
+  /// written, so many values are quicker if all are drafted first.
+  void draft(const Value& value) {
+    __builtin_prefetch(&spare_, 1);
+    slots_[written_] = value;
+  }
+  void commit() { written_ = spare_.exchange(written_ | kUnread) & ~kUnread; }
 
   /// Moves on to the newest value. False if there is no new one.
   bool refresh() {

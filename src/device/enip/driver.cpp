@@ -77,7 +77,7 @@ void Driver::await(device::Waits& waits) const {
   if (session_) return session_->await(waits);
   proof_.await(waits);
   if (calls_roll()) roll_call_->await(waits);
-  if (!link_ && inherited_.consumer == 0) return waits.at_leisure(paused_until_);
+  if (!link_ && inherited_.consumer == 0) return waits.at_leisure(paused_until_, haste_);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
 }
@@ -102,7 +102,8 @@ void Driver::step(device::Waits& waits, Instant now) {
 void Driver::work(device::Waits& waits, Instant now) {
   if (session_) {
     follow_session(waits, now);
-  } else if (!link_ && now >= paused_until_ && (inherited_.consumer != 0 || waits.take_leisure())) {
+  } else if (!link_ && now >= paused_until_ &&
+             (inherited_.consumer != 0 || waits.take_leisure(haste_))) {
     begin(waits, now);
   }
   if (!link_) return;
@@ -370,6 +371,7 @@ void Driver::fail(const std::string& cause, Instant now) {
   link_down();
   // The adapter is free once the old connection has timed out.
   if (was_connected) eager_until_ = now + 2 * terms_.timeout();
+  haste_ = now < eager_until_ ? device::Haste::pressing : device::Haste::rationed;
   paused_until_ = now + (now < eager_until_ ? std::min(terms_.rpi, kReopenAfter) : kReopenAfter);
   listener_.on_failure(was_connected);
   listener_.on_state("absent: " + cause);

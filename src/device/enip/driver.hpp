@@ -139,6 +139,8 @@ class Driver final : public device::Driver, device::Row {
   Instant paused_until_ = Instant::min();
   /// Until then it tries to open a connection every RPI.
   Instant eager_until_ = Instant::min();
+  /// Only an adapter that has long refused or ignored a connection waits for a ration.
+  device::Haste haste_ = device::Haste::pressing;
   /// A connection has ended while the adapter may have had outputs, and its fault action may be to
   /// hold.
   bool may_hold_ = false;

@@ -84,7 +84,7 @@ bool Proof::note_inputs(Instant after, Instant open_at) {
 }
 
 void Proof::await(device::Waits& waits) const {
-  connection_ ? waits.until(ask_at_) : waits.at_leisure(ask_at_);
+  connection_ ? waits.until(ask_at_) : waits.at_leisure(ask_at_, haste());
   waits.until(give_up_at_);
   if (give_up_at_ != kNever) waits.add(connection_->descriptor(), has_asked_ ? POLLIN : POLLOUT);
 }
@@ -102,7 +102,7 @@ void Proof::step(device::Waits& waits, Instant now) try {
 
 void Proof::ask(device::Waits& waits, Instant now) {
   if (now >= ask_at_) {
-    if (!connection_ && !waits.take_leisure()) return;
+    if (!connection_ && !waits.take_leisure(haste())) return;
     if (!connection_) connection_.emplace(filters_, adapter_);
     ask_at_ = kNever;
     give_up_at_ = now + kPatience;

@@ -58,6 +58,10 @@ class Proof {
     starved
   };
 
+  /// No packet leaves until the first question has been answered.
+  [[nodiscard]] device::Haste haste() const {
+    return is_first_question_ ? device::Haste::pressing : device::Haste::rationed;
+  }
   void ask(device::Waits& waits, Instant now);
   void take(std::optional<bool> runs, Instant now);
 

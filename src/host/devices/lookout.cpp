@@ -19,7 +19,7 @@ void Lookout::step(device::Filters& filters, device::Waits& waits, bool goes_on,
     test_ends_at_ = kNever;
   }
   if (!goes_on || test_ends_at_ != kNever) return;
-  ways_.begin_test(filters, now);
+  ways_.begin_test(filters, Ways::Means::connection, now);
   test_ends_at_ = os::now() + device::kShortestReboot / 2;
 }
 

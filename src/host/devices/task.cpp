@@ -11,8 +11,6 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
-/// Routine tests are twice as far apart.
-constexpr Duration kSoonAgain = std::chrono::seconds(1);
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -26,7 +24,8 @@ void DeviceTask::await(device::Waits& waits) const {
   if (const Instant next = orders.value().next_due(); stepped_at_ < next) waits.until(next);
   knocks_.await(waits);
   for (const auto& [device, ear] : ears_) waits.until(ear->listen_by());
-  if (untested_ != 0) pings_again() ? waits.until(tested_at_) : waits.at_leisure(tested_at_);
+  if ((untested_ & pinged_) != 0) waits.at_leisure(tested_at_, device::Haste::pressing);
+  if ((untested_ & ~pinged_) != 0) waits.at_leisure(tested_at_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
@@ -55,7 +54,10 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   for (const auto& [device, ear] : ears_) {
     if (now >= ear->listen_by()) ear->listen(now);
   }
+  drafted_ = CouplerSet();
   steward_.step(waits, now);
+  for (const std::size_t device : Bits(*drafted_)) reports[device].commit();
+  drafted_.reset();
   drivers.flush();
   steward_.describe(report_);
   judge_silences(waits.woke_at());
@@ -121,9 +123,8 @@ Ways& DeviceTask::ways_to(std::size_t device) {
   }
   const Duration patience =
       std::min(orders.value().period / 4, replica::PortOrders::kMostLeastTest);
-  const bool pings = orders.value().io->device_of(device)->profinet.has_value();
   if (!servers_.contains(name))
-    servers_.emplace(name, Server{{addresses, loopback_, patience, pings}, {addresses, loopback_}});
+    servers_.emplace(name, Server{{addresses, loopback_, patience}, {addresses, loopback_}});
   Server& server = servers_.at(name);
   server.devices |= only(device);
   ways_[device] = &server.ways;
@@ -141,17 +142,23 @@ std::unique_ptr<device::Driver> DeviceTask::make_driver(const IoMap& io, std::si
 
 void DeviceTask::publish(std::size_t device, const replica::DeviceReport& report) {
   if (!has_names_ || ways_to(device).name_in_use().get().machine.empty())
-    return reports[device].store(report);
+    return post(device, report);
   plant::AwaitedAddress& name = ways_to(device).name_in_use();
   replica::DeviceReport checked = report;
   checked.way = ways_to(device).number_in_use();
   checked.ip = name.get().ip;
   checked.reading.steady = name_checks_[device].passes(report.reading.steady, name, os::now());
-  reports[device].store(checked);
+  post(device, checked);
   if (!report.reading.steady || report.reading.written == device::Writing::outputs) return;
   if (checked.reading.steady ? told_[device] == plant::NameCheck::kFailed : name.is_in_doubt())
     tell(*orders.value().io, device,
          checked.reading.steady ? "in service" : plant::NameCheck::kFailed);
+}
+
+void DeviceTask::post(std::size_t device, const replica::DeviceReport& report) {
+  if (!drafted_) return reports[device].store(report);
+  reports[device].draft(report);
+  *drafted_ |= only(device);
 }
 
 void DeviceTask::tell(const IoMap& io, std::size_t device, const std::string& state) {
@@ -243,14 +250,14 @@ void DeviceTask::begin_test(Instant now) {
   std::erase_if(ears_,
                 [&](const auto& ear) { return orders.value().devices[ear.first].group == 0; });
   untested_ = orders.value().tested;
-  is_repeat_ = served == 0 && untested_ == report_.reached && now - kSoonAgain < tested_at_;
   failed_ways_.clear_if([](std::size_t) { return true; });
   for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);
   for (auto& [addresses, server] : servers_) {
     server.ways.end_test();
     if ((server.devices & served) != 0 && (server.devices & untested_) == 0)
-      server.ways.begin_test(drivers_->filters(), now, true);
+      server.ways.begin_test(drivers_->filters(), Ways::Means::connection, now, true);
   }
+  choose_means(now);
   report_.test = orders.value().test;
   report_.reached = 0;
   report_.has_waited = false;
@@ -260,18 +267,33 @@ void DeviceTask::begin_test(Instant now) {
   test_judged_at_ = untested_ != 0 ? kNever : now + least_test_;
 }
 
-bool DeviceTask::pings_again() const {
-  return is_repeat_ && orders.value().io->device_of(*Bits(untested_))->profinet;
+void DeviceTask::choose_means(Instant now) {
+  const auto takes_only_pings = [](const auto& each) {
+    return each.second.ways.takes_only_pings();
+  };
+  const bool doubts_pings = std::ranges::any_of(servers_, takes_only_pings);
+  pinged_ = unknown_ = 0;
+  for (const std::size_t device : Bits(untested_)) {
+    const DeviceMap& map = *orders.value().io->device_of(device);
+    const std::optional<bool> answers = ways_to(device).answered_last_ping();
+    const bool may_ping = map.enip && !doubts_pings && answers.value_or(true) &&
+                          !means_.take_connection(device, drivers_->devices, now);
+    if (may_ping || map.profinet) pinged_ |= only(device);
+    if (may_ping && !answers) unknown_ |= only(device);
+  }
 }
 
-void DeviceTask::widen_test(Instant now) {
-  const std::size_t device = *Bits(untested_);
+void DeviceTask::widen_test(std::size_t device, Instant now) {
   untested_ &= ~only(device);
   Ways& ways = ways_to(device);
   if (prepare(device, now)) {
     bool is_begun = false;
     for (const std::size_t other : Bits(tested_)) is_begun = is_begun || ways_[other] == &ways;
-    if (!is_begun) ways.begin_test(drivers_->filters(), now);
+    const Ways::Means means = has_bit(pinged_, device) ? Ways::Means::ping
+                              : orders.value().io->device_of(device)->enip
+                                  ? Ways::Means::both
+                                  : Ways::Means::connection;
+    if (!is_begun) ways.begin_test(drivers_->filters(), means, now);
     tested_ |= only(device);
     least_test_ = std::max(least_test_, ways.patience());
   } else {
@@ -282,11 +304,23 @@ void DeviceTask::widen_test(Instant now) {
 
 void DeviceTask::follow_test(device::Waits& waits, Instant now) {
   if (!is_testing_) return;
-  if (untested_ != 0 && (pings_again() || waits.take_leisure())) widen_test(now);
+  if ((untested_ & pinged_) != 0 && waits.take_leisure(device::Haste::pressing)) {
+    do {
+      widen_test(*Bits(untested_ & pinged_), now);
+    } while ((untested_ & pinged_) != 0 && os::now() < now + device::Leisure::kRoom / 2);
+  } else if ((untested_ & ~pinged_) != 0 && waits.take_leisure()) {
+    widen_test(*Bits(untested_ & ~pinged_), now);
+  }
   // A thread that is behind has yet to look at its sockets.
   if (waits.woke_at() >= test_judged_at_) {
     test_judged_at_ = kNever;
-    report_.has_waited = true;
+    // An adapter whose first ping has had no answer may never answer any.
+    for (const std::size_t device : Bits(std::exchange(unknown_, 0) & tested_)) {
+      if (!ways_to(device).follow_test(waits, now)) untested_ |= only(device);
+    }
+    pinged_ &= ~untested_;
+    tested_ &= ~untested_;
+    report_.has_waited = untested_ == 0;
   }
   is_testing_ = (tested_ | untested_) != 0 || test_judged_at_ != kNever;
   for (auto& [addresses, server] : servers_) {

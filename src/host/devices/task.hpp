@@ -5,6 +5,7 @@
 #include "device/loop.hpp"
 #include "host/devices/knocks.hpp"
 #include "host/devices/lookout.hpp"
+#include "host/devices/test_means.hpp"
 #include "host/devices/troubles.hpp"
 #include "host/devices/ways.hpp"
 #include "os/newest.hpp"
@@ -47,6 +48,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   void tell_event(const IoMap& io, std::size_t device, const std::string& event) override;
   bool has_slept() override { return sleep_.has_happened(); }
 
+  void post(std::size_t device, const replica::DeviceReport& report);
   /// An answer that waits for this thread is no silence. Tests would only put it further behind.
   /// Nor is a request that waits in this machine.
   void judge_silences(Instant looked_at);
@@ -62,11 +64,10 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   void join_groups(Instant now);
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
-  /// The next of `untested_` is a station that has just answered, as in a suspect's proof. That
-  /// takes no leisure, or the test for a handover would wait behind hundreds of pings.
-  [[nodiscard]] bool pings_again() const;
-  /// Begins it for the next device.
-  void widen_test(Instant now);
+  /// Which of the `untested_` a ping will do for.
+  void choose_means(Instant now);
+  /// Begins it for that device.
+  void widen_test(std::size_t device, Instant now);
   void note_failed_way(std::size_t device, Instant now);
   void follow_test(device::Waits& waits, Instant now);
   void reconnect(Server& server, bool has_moved, Instant now);
@@ -79,11 +80,12 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   replica::Steward steward_{*this};
   std::shared_ptr<const IoMap> io_;
   replica::PathReport report_;
+  /// While the drivers step: those whose reports the lane gets together afterwards.
+  std::optional<CouplerSet> drafted_;
   std::map<std::string, Server> servers_;
   /// Without these two, a step need not visit the servers.
   bool has_names_ = false;
   bool is_testing_ = false;
-  bool is_repeat_ = false;
   /// These four are by device.
   std::array<plant::NameCheck, kMaxDirectDevices> name_checks_;
   std::array<Ways*, kMaxDirectDevices> ways_{};
@@ -100,6 +102,10 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   Duration least_test_{};
   /// Those whose test has yet to begin.
   CouplerSet untested_ = 0;
+  /// Those that get only a ping in this test, and those of them that have never had one.
+  CouplerSet pinged_ = 0;
+  CouplerSet unknown_ = 0;
+  TestMeans means_;
   Instant silence_judged_at_ = kNever;
 };
 

@@ -13,12 +13,19 @@ namespace {
 
 constexpr Duration kBetweenTries = std::chrono::seconds(1);
 
-double load_of(const replica::Spec& spec) {
-  double load = 0;
+/// What a seat books of a thread. Cyclic devices go on with their connections, so a takeover costs
+/// little more than a scan, and their thread may be twice as full. One death moves only some of the
+/// controllers that a host stands by for, nearly all of them as their first standby.
+double share_of(const replica::Spec& spec) {
+  constexpr std::array kCyclicShareByRank{0.3, 0.25, 0.03};
+  const std::size_t rank = spec.seats.empty() ? 0 : spec.seats[spec.seat].rank;
+  const double cyclic_share = kCyclicShareByRank[std::min(rank, kCyclicShareByRank.size() - 1)];
+  double share = 0;
   for (const DeviceMap& device : spec.io.devices) {
-    if (has_bit(spec.io.in_use(), device.coupler)) load += cpu_of_device(device, spec.period);
+    if (has_bit(spec.io.in_use(), device.coupler))
+      share += cpu_of_device(device, spec.period) * (device.is_cyclic() ? cyclic_share : 1);
   }
-  return load;
+  return share;
 }
 
 }  // namespace
@@ -42,7 +49,7 @@ class DeviceThreads::Port final : public replica::DevicePort {
       : threads_(threads),
         controller_(spec.name),
         task_(std::make_shared<DeviceTask>(spec.name, threads.loopback_)),
-        share_(load_of(spec)) {
+        share_(share_of(spec)) {
     seek_thread();
   }
   ~Port() override {

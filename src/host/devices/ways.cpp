@@ -10,9 +10,8 @@ constexpr Duration kFailedAfter = std::chrono::seconds(3);
 
 }  // namespace
 
-Ways::Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience,
-           bool pings)
-    : loopback_(loopback), pings_(pings), most_patience_(most_patience) {
+Ways::Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience)
+    : loopback_(loopback), most_patience_(most_patience) {
   for (const NamedAddress& address : addresses) ways_.push_back({plant::AwaitedAddress(address)});
 }
 
@@ -33,7 +32,7 @@ bool Ways::take_move() {
   return last != 0 && last != way.last_ip;
 }
 
-void Ways::begin_test(device::Filters& filters, Instant now, bool spare) {
+void Ways::begin_test(device::Filters& filters, Means means, Instant now, bool spare) {
   tested_at_ = now;
   for (Way& way : ways_) {
     if (spare && &way == &ways_[in_use_]) {
@@ -43,11 +42,13 @@ void Ways::begin_test(device::Filters& filters, Instant now, bool spare) {
     way.doubt(now);
     try {
       const std::optional<Address> address = address_of(way, now);
-      if (address && pings_) {
+      if (!address) continue;
+      way.means = means;
+      if (means != Means::connection) {
+        way.has_echoed = false;
         way.ping.emplace(address->ip).send(now);
-      } else if (address) {
-        way.test.emplace(filters, *address);
       }
+      if (means != Means::ping) way.test.emplace(filters, *address);
     } catch (const std::system_error&) {
       way.test.reset();
     }
@@ -57,6 +58,7 @@ void Ways::begin_test(device::Filters& filters, Instant now, bool spare) {
 void Ways::end_test() {
   decided_at_ = kNever;
   for (Way& way : ways_) {
+    if (way.test) way.takes_only_pings = way.has_echoed.value_or(false);
     way.test.reset();
     way.ping.reset();
     way.is_reached = false;
@@ -77,8 +79,8 @@ void Ways::await(device::Waits& waits) const {
 }
 
 bool Ways::take_result(Way& way, device::Waits& waits, Instant now) {
-  if (way.ping && waits.take(way.ping->descriptor()) && way.ping->receive(now)) {
-    way.ping.reset();
+  if (way.ping && waits.take(way.ping->descriptor()) && way.take_echo(now) &&
+      way.means == Means::ping) {
     return way.is_reached = true;
   }
   if (!way.test || !waits.take(way.test->descriptor())) return false;
@@ -89,7 +91,17 @@ bool Ways::take_result(Way& way, device::Waits& waits, Instant now) {
   } catch (const std::system_error&) {
     way.is_reached = false;
   }
+  way.take_echo(now);
+  way.takes_only_pings = !way.is_reached && way.has_echoed.value_or(false);
   way.test.reset();
+  way.ping.reset();
+  return true;
+}
+
+bool Ways::Way::take_echo(Instant now) {
+  if (!ping || !ping->receive(now)) return false;
+  ping.reset();
+  has_echoed = true;
   return true;
 }
 

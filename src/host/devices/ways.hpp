@@ -10,9 +10,12 @@ namespace vplc::host {
 /// A device's one or two addresses, which of them is in use, and the test of each.
 class Ways {
  public:
-  /// A host at a `loopback` address uses no other. A test `pings` a device that takes no TCP.
-  Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience,
-       bool pings = false);
+  /// What a test sends. With `both`, the connection decides, and the ping shows whether a later
+  /// test can do without one.
+  enum class Means : std::uint8_t { connection, ping, both };
+
+  /// A host at a `loopback` address uses no other.
+  Ways(const std::vector<NamedAddress>& addresses, bool loopback, Duration most_patience);
 
   /// Nothing if there is an `obstacle`.
   std::optional<Address> in_use(Instant now) { return address_of(ways_[in_use_], now); }
@@ -29,8 +32,12 @@ class Ways {
   /// Why an address could last not be used, if the network was not to blame. It is said once.
   std::string take_obstacle() { return std::exchange(obstacle_, ""); }
 
-  /// Connects to each, or only to the `spare`, and sends nothing.
-  void begin_test(device::Filters& filters, Instant now, bool spare = false);
+  /// Tests each address, or only the `spare`. A connection sends nothing.
+  void begin_test(device::Filters& filters, Means means, Instant now, bool spare = false);
+  /// These are of the address in use. Nothing if it has not been pinged yet.
+  [[nodiscard]] std::optional<bool> answered_last_ping() const { return ways_[in_use_].has_echoed; }
+  /// It has refused or ignored its last connection, though it answered the ping beside that.
+  [[nodiscard]] bool takes_only_pings() const { return ways_[in_use_].takes_only_pings; }
   void end_test();
   /// Otherwise `await` and `follow_test` have nothing to do.
   [[nodiscard]] bool is_testing() const;
@@ -61,11 +68,16 @@ class Ways {
     std::optional<device::Connection> test;
     std::optional<enip::Ping> ping;
     bool is_reached = false;
+    std::optional<bool> has_echoed;
+    bool takes_only_pings = false;
+    Means means = Means::connection;
     Instant unreached_since = kNever;
     Instant dark_from = Instant::min();
     /// About the longest that its recent tests took.
     Duration usual{};
 
+    /// Whether the answer to its ping has just come.
+    bool take_echo(Instant now);
     void doubt(Instant now) { unreached_since = std::min(unreached_since, now); }
     [[nodiscard]] bool has_failed(Instant now) const;
   };
@@ -79,7 +91,6 @@ class Ways {
   Instant tested_at_;
   Instant decided_at_ = kNever;
   bool loopback_;
-  bool pings_;
   Duration most_patience_;
   std::string obstacle_;
 };

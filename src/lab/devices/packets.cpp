@@ -19,6 +19,8 @@ Packets::Packets(bool loopback_only)
   // With the right to, this spares each packet a search among thousands of addresses for its own.
   set_option(socket_, IPPROTO_IP, IP_TRANSPARENT);
   set_option(socket_, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
+  // Packets that may not be split need no id, which takes a hash.
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   enlarge_buffers(socket_);
   const os::Descriptor reserved = net::reserve_profinet_port(INADDR_ANY);
   sockaddr_in name = to_socket_name({});

@@ -27,6 +27,9 @@ constexpr Duration kAroundScan = std::chrono::microseconds(4);
 constexpr Duration kUsualScan = std::chrono::microseconds(20);
 /// Sending to a stock device is another thread's work, but the devices of one phase queue there.
 constexpr Duration kUsualRequest = std::chrono::microseconds(20);
+/// A cyclic device takes that long only in a takeover. At short periods it is better to let those
+/// queue, since controllers of one phase share their datagrams and wake-ups in every scan.
+constexpr int kCyclicDevicesPerPeriod = 600;
 /// Sending a round's frames, or reading their answers, against running its scans.
 constexpr double kReleaseWeight = 0.25;
 
@@ -54,9 +57,13 @@ std::span<const std::uint32_t> hosts_of_copies(const Controller& controller) {
 }
 
 Duration turn_of(const Controller& controller) {
-  const std::ptrdiff_t devices = controller.io.is_direct() ? std::ssize(controller.io.devices) : 0;
-  return kAroundScan + (controller.scan_cost > Duration() ? controller.scan_cost : kUsualScan) +
-         devices * kUsualRequest;
+  Duration turn =
+      kAroundScan + (controller.scan_cost > Duration() ? controller.scan_cost : kUsualScan);
+  if (!controller.io.is_direct()) return turn;
+  const Duration of_cyclic = std::min(kUsualRequest, controller.period / kCyclicDevicesPerPeriod);
+  for (const DeviceMap& device : controller.io.devices)
+    turn += device.is_cyclic() ? of_cyclic : kUsualRequest;
+  return turn;
 }
 
 struct Phase {

@@ -100,7 +100,8 @@ bool DevicePaths::has_news(const CouplerSet& silent, Instant now) {
 
 void DevicePaths::note_stall() {
   const std::uint64_t taken = port_.paths().cycle;
-  if (taken >= ordered_) untaken_ = 0;
+  // A thread that is always a little late still sends each scan's outputs.
+  if (std::exchange(taken_, taken) != taken || taken >= ordered_) untaken_ = 0;
   if (std::exchange(ordered_, orders_.cycle) != orders_.cycle && taken < orders_.cycle) ++untaken_;
   neglected_ = 0;
   for (const std::size_t device : Bits(untaken_ >= kUntakenOrders ? valid_ : 0)) {

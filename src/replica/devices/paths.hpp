@@ -104,8 +104,10 @@ class DevicePaths {
   /// It has reached fewer devices than another seat, and has not proven its paths since.
   bool is_lame_ = false;
 
-  /// The cycle of its newest orders at the last look, and how many in a row the port has not taken.
+  /// The cycles of its newest orders and of the port's at the last look, and how many orders there
+  /// have been since the port last took any.
   std::uint64_t ordered_ = 0;
+  std::uint64_t taken_ = 0;
   std::int64_t untaken_ = 0;
   /// Those in service that the port has left alone for too long.
   CouplerSet neglected_ = 0;
