@@ -657,13 +657,15 @@ void Host::keep_only(const std::set<std::uint64_t>& editions) {
   for (auto& entry : parts_->seated) {
     const std::uint32_t controller = entry.first;
     Parts::Seated& seated = entry.second;
-    // Null unless it was done.
-    const auto ask = [&](Call::Kind kind, std::uint64_t edition) {
+    // What the lane has handed back, if it was done. The call itself lasts until the lane's next.
+    const auto ask = [&](Call::Kind kind,
+                         std::uint64_t edition) -> std::optional<replica::Edition> {
       const auto call = std::make_shared<Call>();
       call->kind = kind;
       call->edition = edition;
       call->deadline = os::now() + kPatienceWithLane;
-      return submit_and_wait(controller, call) == replica::Outcome::done ? call : nullptr;
+      if (submit_and_wait(controller, call) != replica::Outcome::done) return std::nullopt;
+      return std::move(call->offered);
     };
     for (auto next = seated.offered.begin(); next != seated.offered.end();) {
       const std::uint64_t edition = next++->first;
@@ -675,8 +677,8 @@ void Host::keep_only(const std::set<std::uint64_t>& editions) {
       seated.offered.erase(edition);
     }
     std::erase_if(seated.withdrawn, [&](std::uint64_t edition) {
-      const std::shared_ptr<Call> call = ask(Call::Kind::forget, edition);
-      if (!call || call->offered.id == 0) return false;
+      const std::optional<replica::Edition> forgotten = ask(Call::Kind::forget, edition);
+      if (!forgotten || forgotten->id == 0) return false;
       const std::scoped_lock lock(parts_->offers_mutex);
       parts_->slots.at(controller).forget_offer(edition);
       return true;

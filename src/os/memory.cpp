@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <memory>
@@ -31,6 +32,7 @@ constexpr std::array<std::string_view, 8> kLaneLibraries{"libc.",      "libm.", 
 /// From Linux 5.18. It is MADV_DONTNEED for locked memory too.
 constexpr int kDropEvenIfLocked = 24;
 
+std::atomic<bool> keeps_freed = false;
 std::mutex threshold_mutex;
 std::size_t mapped_blocks_alive = 0;
 
@@ -173,7 +175,16 @@ void release_idle_libraries() {
   dl_iterate_phdr(release_if_idle, nullptr);
 }
 
+bool keeps_freed_memory() {
+  return keeps_freed;
+}
+
+bool nears_a_limit_on_mappings() {
+  return Mapped::now().nears_a_limit();
+}
+
 void keep_freed_memory() {
+  keeps_freed = true;
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
 }
@@ -188,20 +199,24 @@ MappedBlocks::~MappedBlocks() {
   if (--mapped_blocks_alive == 0) mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
 }
 
+std::size_t touched_by_thread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt * getpagesize();
+}
+
 static void give_back_if_touched(std::size_t least_bytes) {
   constexpr std::size_t kMostBytes = 1U << 30;
   constexpr std::size_t kSmallestPiece = 16U << 10;
   constexpr std::size_t kStep = 8;
   thread_local std::size_t touched_before = 0;
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  const std::size_t touched = usage.ru_minflt * getpagesize();
+  const std::size_t touched = touched_by_thread();
   if (touched - touched_before < least_bytes) return;
   // The only way to find free memory is to allocate it. `malloc` gives the best fit, so once more
   // pieces lie in a row than make one of the size before, there is no hole left for this size.
   std::vector<std::unique_ptr<std::uint8_t[]>> pieces;  // NOLINT(modernize-avoid-c-arrays)
   // Heaps never shrink, so near a limit the search ends as soon as it has made one grow.
-  const bool is_tight = Mapped::now().nears_a_limit();
+  const bool is_tight = nears_a_limit_on_mappings();
   for (std::size_t size = kSmallestPiece * kStep * (is_tight ? 1 : kStep * kStep);
        size >= kSmallestPiece; size /= kStep) {
     const Mapped before = Mapped::now();
@@ -224,12 +239,15 @@ static void give_back_if_touched(std::size_t least_bytes) {
           start - std::exchange(end, start + size) <= alignof(std::max_align_t) ? in_a_row + 1 : 0;
     }
   }
-  getrusage(RUSAGE_THREAD, &usage);
-  touched_before = usage.ru_minflt * getpagesize();
+  touched_before = touched_by_thread();
 }
 
 void give_back_freed() {
   give_back_if_touched(1U << 20);
+}
+
+void give_back_after_peak() {
+  give_back_if_touched(16U << 20);
 }
 
 void give_back_all_freed() {

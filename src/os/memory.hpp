@@ -21,6 +21,12 @@ void release_idle_libraries();
 /// Makes `malloc` keep what is freed. Giving memory back interrupts every CPU that runs the
 /// process.
 void keep_freed_memory();
+bool keeps_freed_memory();
+/// Whether the process has used a quarter of its RLIMIT_AS or RLIMIT_DATA.
+bool nears_a_limit_on_mappings();
+
+/// The bytes of all pages that the calling thread has been the first to touch.
+std::size_t touched_by_thread();
 
 /// While one lives, a large block for which the heap has no room gets a mapping of its own, which
 /// goes back to the kernel when the block is freed. That holds for all threads, but a lane's
@@ -38,6 +44,8 @@ class MappedBlocks {
 /// of new memory since the last time. Unlike `malloc_trim`, it works on locked memory, and leaves
 /// the lanes' heaps and their locks alone. No lane may call it.
 void give_back_freed();
+/// The same after 16 MB, for a thread whose usual work would only have to touch it again.
+void give_back_after_peak();
 /// The same, even if the thread has only freed since.
 void give_back_all_freed();
 /// Call it before freeing a large block of another thread's heap. Its contents are lost.

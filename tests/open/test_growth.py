@@ -37,8 +37,11 @@ class GrowthTest(PlantCase):
             self.skipTest("the sanitizer has a heap of its own")
         self.up()
         self.deploy_versions(40_000, range(1, 4))
-        goal = self.status_of("line")["cycle"] + 50
-        self.wait_for(lambda: self.status_of("line")["cycle"] > goal, "some scans")
-        status = pathlib.Path(f"/proc/{self.pid_of('host1')}/status").read_text()
-        with known_bug("deploys-keep-the-compilers-memory", "memory"):
-            self.assertLess(int(status.split("VmRSS:")[1].split()[0]), 170 << 10, "memory")
+
+        def megabytes(key):
+            status = pathlib.Path(f"/proc/{self.pid_of('host1')}/status").read_text()
+            return int(status.split(key + ":")[1].split()[0]) >> 10
+
+        self.wait_for(lambda: megabytes("VmRSS") < 170, "the memory to go back")
+        with known_bug("planning-a-large-change-passes-256-mb", "peak"):
+            self.assertLess(megabytes("VmHWM"), 256, "peak")

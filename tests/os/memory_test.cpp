@@ -12,6 +12,8 @@
 #include <future>
 #include <thread>
 
+#include "os/own_heap.hpp"
+
 namespace vplc::os {
 namespace {
 
@@ -65,6 +67,35 @@ TEST(FreedMemory, IsGivenBackFromBetweenWhatStays) {
     EXPECT_LT(resident(""), before - kBytes / 2);
     for (std::size_t at = 0; at < blocks.size(); at += 100) ASSERT_EQ(blocks[at], Bytes(2048, 1));
   }).join();
+}
+
+TEST(OwnHeap, GivesBackWhatMakingTookAndThenWhatWasMade) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer has a heap of its own";
+#endif
+  constexpr std::size_t kBytes = 32U << 20;
+  using Blocks = const std::vector<Bytes>;
+  keep_freed_memory();
+  const std::size_t before = resident("");
+  auto made = make_in_own_heap<Blocks>([] {
+    Blocks scratch(2 * kBytes / 1024, Bytes(1024, 1));
+    return std::make_shared<Blocks>(kBytes / 1024, Bytes(1024, 2));
+  });
+  EXPECT_LT(resident(""), before + kBytes * 3 / 2);
+  EXPECT_EQ(made->back(), Bytes(1024, 2));
+  const std::weak_ptr<Blocks> watcher = made;
+  const std::size_t with_it = resident("");
+  made.reset();
+  for (int look = 0; look < 3000 && resident("") > with_it - kBytes / 2; ++look)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_LE(resident(""), with_it - kBytes / 2);
+  EXPECT_TRUE(watcher.expired());
+}
+
+TEST(OwnHeap, PassesOnWhatIsThrown) {
+  keep_freed_memory();
+  const auto fail = []() -> std::shared_ptr<const int> { throw std::out_of_range("no"); };
+  EXPECT_THROW(make_in_own_heap<const int>(fail), std::out_of_range);
 }
 
 /// Threads share heaps once there are eight for each CPU.

@@ -83,6 +83,7 @@ void Workers::work(Threads::iterator self) {
       contain([this] { grow(); });
       lock.unlock();
       contain([&] { exchange->answer(handler_); });
+      contain(os::give_back_after_peak);
       lock.lock();
       --busy_;
     } else if (threads_.size() <= busy_ + kSpareThreads ||

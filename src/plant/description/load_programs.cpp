@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/parallel.hpp"
 #include "os/memory.hpp"
+#include "os/own_heap.hpp"
 #include "plant/description/link_programs.hpp"
 #include "plant/description/safe_drives.hpp"
 #include "plant/description/tag_names.hpp"
@@ -126,9 +127,12 @@ std::vector<ProgramPointer> compile_by(std::size_t count, const auto& key_of,
   }
   std::vector<ProgramPointer> distinct(first_users.size());
   in_parallel(distinct.size(), [&](std::size_t at) {
-    distinct[at] = compile_for(first_users[at]);
-    // A host would otherwise plan these one by one, while its flusher is stopped.
-    st::warm_restart(*distinct[at], *distinct[at]);
+    distinct[at] = os::make_in_own_heap<const st::Program>([&] {
+      ProgramPointer program = compile_for(first_users[at]);
+      // A host would otherwise plan these one by one, while its flusher is stopped.
+      st::warm_restart(*program, *program);
+      return program;
+    });
   });
   std::vector<ProgramPointer> programs;
   programs.reserve(count);

@@ -861,7 +861,7 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
                              ByteView initial) {
   try {
     json from = json::parse(old_layout);
-    json to = json::parse(new_layout);
+    json to = new_layout == old_layout ? from : json::parse(new_layout);
     if (from.at("version") != kLayoutVersion) {
       throw InputError(fmt::format("a saved layout has version {}, and this vplc reads version {}",
                                    from["version"].dump(), kLayoutVersion));

@@ -197,9 +197,10 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
   }));
-  const json variables = writer.variables(tags);
+  json variables = writer.variables(tags);
   const json targets = module.has_references ? untagged_targets(module, writer) : json::array();
-  json layout{{"version", kLayoutVersion}, {"types", writer.types}, {"variables", variables}};
+  json layout{{"version", kLayoutVersion}, {"types", writer.types}};
+  layout["variables"] = std::move(variables);
   if (!targets.empty()) layout["untagged"] = targets;
   if (!writes.empty()) layout["outside_writes"] = writes;
   std::string identifying = layout.dump();
@@ -268,6 +269,7 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   }
   // A list is named after its file, and that name need not be UTF-8.
   std::string whole = layout.dump(-1, ' ', false, json::error_handler_t::replace);
+  whole.shrink_to_fit();  // A host keeps it for as long as the program.
   if (options.dialect.rules >= Level::k0_9) identifying = whole;
   return {std::move(whole), std::move(identifying)};
 }

@@ -35,9 +35,22 @@ void mark_members(const json& notes, json& variables) {
   }
 }
 
+/// Compares two objects where they are, since a layout can take tens of megabytes.
+bool are_equal_but_for(std::initializer_list<std::string_view> keys, const json& one,
+                       const json& other) {
+  const auto is_within = [&](const json& part, const json& whole) {
+    return std::ranges::all_of(part.get_ref<const json::object_t&>(), [&](const auto& member) {
+      if (std::ranges::count(keys, member.first) != 0) return true;
+      const auto found = whole.find(member.first);
+      return found != whole.end() && *found == member.second;
+    });
+  };
+  return is_within(one, other) && is_within(other, one);
+}
+
 }  // namespace
 
-bool are_alike(json from, json to) {
+bool are_alike(const json& from, const json& to) {
   if (from.contains("declared") && to.contains("declared")) {
     for (const char* part : {"located", "types"}) {
       if (from["declared"].at(part) != to["declared"].at(part)) return false;
@@ -48,24 +61,20 @@ bool are_alike(json from, json to) {
                             indexes))
       return false;
   }
-  from.erase("declared");
-  to.erase("declared");
   // A later release may retain more or less of its hidden state.
-  const auto forget_retention = [](json& variables) {
-    for (json& each : variables) {
-      each.erase("retained");
-      each.erase("non_retain");
-      each.erase("renewed");
-    }
+  const auto have_alike = [](const json& one, const json& other, const char* list) {
+    return std::ranges::equal(one.at(list), other.at(list), [](const json& a, const json& b) {
+      return are_equal_but_for({"retained", "non_retain", "renewed"}, a, b);
+    });
   };
-  for (json* layout : {&from, &to}) {
-    forget_retention(layout->at("variables"));
-    for (json& type : layout->at("types")) {
-      type.erase("holds_retained");
-      if (type.contains("members")) forget_retention(type["members"]);
-    }
-  }
-  return from == to;
+  const auto types_are_alike = [&](const json& one, const json& other) {
+    return are_equal_but_for({"holds_retained", "members"}, one, other) &&
+           one.contains("members") == other.contains("members") &&
+           (!one.contains("members") || have_alike(one, other, "members"));
+  };
+  return are_equal_but_for({"declared", "variables", "types"}, from, to) &&
+         have_alike(from, to, "variables") &&
+         std::ranges::equal(from.at("types"), to.at("types"), types_are_alike);
 }
 
 std::uint64_t digest_of_places(const std::string& layout) {

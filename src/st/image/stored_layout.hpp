@@ -17,7 +17,7 @@ struct Item {
 };
 
 /// Whether every variable has the same name, type and place in both.
-bool are_alike(nlohmann::json from, nlohmann::json to);
+bool are_alike(const nlohmann::json& from, const nlohmann::json& to);
 /// Equal for two layouts only if an address leads to the same variable in both.
 std::uint64_t digest_of_places(const std::string& layout);
 /// Makes one list of all variables and one of all types, each with all that is known of it.
