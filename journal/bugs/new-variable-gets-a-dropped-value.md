@@ -1,9 +1,9 @@
 # A new variable starts with the value of one that was dropped
 
 - **Ids.** values 18
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a model tester.
-- **How it showed.** It takes a deploy that drops `Pressure : INT` with consent, and one that adds `Pressure : REAL := 2.5`, with no start between them. Expected. 2.5. The second plan lists it with `+`. Got. 30.0.
-- **Cause.** store/slot.cpp:131 carries from the stored layout straight to the newest. The plans compare neighbours.
-- **Fix to try.** Let a revision list the names that were given up since the controller last ran.
-- **Test.** `tests/open/cases/new_variable_gets_a_dropped_ones_value.py`, as an expected failure.
+- **How it showed.** One deploy to a stopped plant dropped `Pressure : INT` with consent, and the next added `Pressure : REAL := 2.5`. The plant started with 30.0, the old value.
+- **Cause.** A host carries its stored state straight to the newest program, while each deploy compares only neighbours.
+- **Fix.** A deploy to a controller that has no primary notes in its revision which retained variables and members it drops, under the new key `dropped_in`. A state from before that revision gives those names no value. A rollback and a deploy to a running controller clear the notes, so a drop by mistake can still be undone before the start. Hosts of 0.8.0 skip the key.
+- **Tests.** `SlotTest.GivesNoLaterVariableTheValueOfOneThatARevisionHasDropped`, and `tests/open/cases/new_variable_gets_a_dropped_ones_value.py`.

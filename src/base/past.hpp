@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 namespace vplc {
@@ -29,6 +31,9 @@ struct Past {
   std::uint64_t founding = 0;
   /// Its primary is to take its members to the seats of this layout.
   bool seats_change = false;
+  /// By a retained variable's name, the last revision that dropped it while no copy ran. A
+  /// state from before that revision has no value for a later variable of that name.
+  std::map<std::string, std::uint64_t> dropped_in;
 
   [[nodiscard]] std::size_t founders() const { return founding & UINT8_MAX; }
   [[nodiscard]] std::uint64_t since(std::size_t seat) const {

@@ -253,9 +253,10 @@ std::pair<replica::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant
                                                               const Place& place) {
   const plant::Controller& controller = plant.controllers[place.index];
   const auto& [program, image, rewired, settings] = place.loaded;
-  log.take_seat(controller.id, plant.past_of(controller), place.seat);
+  const Past past = plant.past_of(controller);
+  log.take_seat(controller.id, past, place.seat);
   store::Slot& slot =
-      slots.try_emplace(controller.id, controller.id, program, image, log, rewired, settings)
+      slots.try_emplace(controller.id, controller.id, program, image, log, rewired, settings, past)
           .first->second;
   slot.hold_starts(options.hold_starts);
   standing.hear_of(slot.stored_revision());

@@ -10,6 +10,7 @@
 #include "st/input_differences.hpp"
 #include "st/links.hpp"
 #include "st/lost_scans.hpp"
+#include "st/syntax/source.hpp"
 #include "st/task_runs.hpp"
 
 namespace vplc::st {
@@ -122,6 +123,11 @@ void CarryPlan::lose(const std::string& loss) {
   warn(loss);
   const auto never = [](ByteView, ByteSpan) { return false; };
   convert({}, {}, never, loss);
+}
+
+void CarryPlan::drop(const std::string& name, const std::string& loss) {
+  dropped_.insert(upper(name));
+  lose(loss);
 }
 
 void CarryPlan::warn(const std::string& risk) {

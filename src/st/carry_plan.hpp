@@ -76,6 +76,8 @@ class CarryPlan {
   void refresh(const Twin& twin) { refreshed_.push_back(twin); }
   /// A loss that depends on no value.
   void lose(const std::string& loss);
+  /// The same, for all of a variable or member.
+  void drop(const std::string& name, const std::string& loss);
   /// Says that a conversion fails for some values.
   void warn(const std::string& risk);
   /// The same for a count, which fails only if the integer there is negative.
@@ -93,6 +95,8 @@ class CarryPlan {
   [[nodiscard]] std::vector<Region> sources() const;
   /// A sentence for each retained value that is, or may be, dropped or narrowed.
   [[nodiscard]] const std::vector<std::string>& risks() const { return risks_; }
+  /// The retained variables and members that are dropped whole. See with_dropped_notes.
+  [[nodiscard]] const std::set<std::string>& dropped() const { return dropped_; }
   /// Whether there is a risk, other than to counts that this image has in range, or of an edit that
   /// is known not to have been made.
   [[nodiscard]] bool endangers(ByteView old_image, bool is_unedited) const;
@@ -139,6 +143,7 @@ class CarryPlan {
   std::vector<Twin> refreshed_;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
+  std::set<std::string> dropped_;
   std::vector<RemovedStep> removed_steps_;
   /// Only their `from` and `repeats` count.
   std::vector<Step> counts_;

@@ -6,6 +6,7 @@
 
 #include "replica/calls/anchor.hpp"
 #include "replica/state/ledger.hpp"
+#include "st/image/stored_layout.hpp"
 
 namespace vplc::store {
 
@@ -33,7 +34,7 @@ bool has_run(const replica::Ledger& ledger, const replica::Edition& edition) {
 
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
            std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired,
-           std::shared_ptr<const Settings> settings)
+           std::shared_ptr<const Settings> settings, const Past& past)
     : controller_(controller),
       editions_(replica::make_edition(std::move(program), std::move(initial_image), rewired,
                                       std::move(settings))),
@@ -63,9 +64,14 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   on_disk_.pedigree = ledger.pedigree;
   on_disk_.move = ledger.move;
   on_disk_.stored_level = ledger.level;
-  if (entry->layout == present.layout() && state_.size() == state_bytes()) return;
+  std::set<std::string> dropped;
+  for (const auto& [name, revision] : past.dropped_in) {
+    if (revision > ledger.revision) dropped.insert(name);
+  }
+  if (dropped.empty() && entry->layout == present.layout() && state_.size() == state_bytes())
+    return;
   program_ = nullptr;
-  logged_layout_ = entry->layout;
+  logged_layout_ = dropped.empty() ? entry->layout : st::with_dropped_notes(entry->layout, dropped);
   logged_image_bytes_ = state_.size() - kLedgerBytes;
   warm(&losses_);
 }

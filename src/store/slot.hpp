@@ -18,7 +18,7 @@ class Slot {
   /// `rewired` is that edition's.
   Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
        std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired = 0,
-       std::shared_ptr<const Settings> settings = nullptr);
+       std::shared_ptr<const Settings> settings = nullptr, const Past& past = {});
 
   [[nodiscard]] std::uint32_t controller() const { return controller_; }
   [[nodiscard]] const replica::OnDisk& on_disk() const { return on_disk_; }

@@ -521,18 +521,37 @@ TEST(LogixSheets, ABlockThatADeployAddsSeesNoEdgeInItsFirstRun) {
   EXPECT_EQ(after.trace("Eye", "FALSE TRUE", "n.ACC"), "0 1");
 }
 
-TEST(KnownBugOfAddedBlocks, OneWhoseTagHasASubscriptSeesNoEdgeInItsFirstRun) {
+TEST(LogixSheets, NorDoesOneWhoseTagHasASubscriptOrWasSavedWhileItRan) {
   Machine before(Project{tags("Eye:BOOL"), ladder({"NOP()"})}.text());
   before.set("Eye", "TRUE");
   before.scan();
   Machine after(Project{
-      tags("Eye:BOOL i:DINT up:FBD_ONESHOT:2"),
-      drawn(sheet({"IRef Operand='Eye'", "Block Type='OSRI' Operand='up[i]'"}, "0>1.InputBit"))}
+      tags("Eye:BOOL i:DINT up:FBD_ONESHOT:2 n:FBD_COUNTER:2") +
+          "<Tag Name='saved' DataType='FBD_ONESHOT'><Data Format='Decorated'><Structure "
+          "DataType='FBD_ONESHOT'><DataValueMember Name='EnableOut' DataType='BOOL' Value='1'/>"
+          "</Structure></Data></Tag>",
+      drawn(sheet({"IRef Operand='Eye'", "Block Type='OSRI' Operand='up[i]'",
+                   "Block Type='CTUD' Operand='n[i]'", "Block Type='OSRI' Operand='saved'"},
+                  "0>1.InputBit 0>2.CUEnable 0>3.InputBit"))}
                     .text());
   plan_online_change(before.program(), after.program())
       .apply(before.image(), after.image(), nullptr);
   after.scan();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.get("up[0].OutputBit"), "FALSE"), "TRUE");
+  EXPECT_EQ(after.get_all("up[0].OutputBit n[0].ACC saved.OutputBit"), "FALSE 0 FALSE");
+  EXPECT_EQ(after.trace("Eye", "FALSE TRUE TRUE", "up[0].OutputBit"), "0 1 0");
+  EXPECT_EQ(after.get("n[0].ACC"), "1");
+}
+
+// 1756-RM003N, page 540: EnableOut means that the instruction has produced a valid result.
+TEST(LogixSheets, ABlockWhoseResultIsNoNumberEnablesNoOther) {
+  Machine machine(
+      Project{tags("By,Out:REAL") + shown("part", "FBD_MATH", "SourceA:REAL=30 SourceB,Dest:REAL") +
+                  shown("sum", "FBD_MATH", "SourceA,SourceB,Dest:REAL"),
+              drawn(sheet({"IRef Operand='By'", "Block Type='DIV' Operand='part'",
+                           "Block Type='ADD' Operand='sum'", "ORef Operand='Out'"},
+                          "0>1.SourceB 1.Dest>2.SourceA 1.EnableOut>2.EnableIn 2.Dest>3"))}
+          .text());
+  EXPECT_EQ(machine.trace("By", "2 0 3", "Out"), "15.0 15.0 10.0");
 }
 
 TEST(LogixSheets, HaveLogicTimersAddOnsAndSubroutines) {

@@ -41,14 +41,15 @@ class SlotTest : public plant::Scratch {
   SlotTest() { restart("Count : DINT; Old : INT;"); }
 
   /// As a host that starts with a program that has these retained variables.
-  void restart(const std::string& retained) {
+  void restart(const std::string& retained, const Past& past = {}) {
     write_file(folder_ / "p.st", "PROGRAM P VAR RETAIN " + retained +
                                      " END_VAR VAR Scratch : DINT := 3; END_VAR"
                                      " Scratch := Count; END_PROGRAM");
     program_ = st::compile({folder_ / "p.st"}, {.cache_folder = folder_ / "cache"});
     const ByteView image = program_->initial_image();
     log_.emplace(disk_);
-    slot_.emplace(kId, program_, std::make_shared<Bytes>(image.begin(), image.end()), *log_);
+    slot_.emplace(kId, program_, std::make_shared<Bytes>(image.begin(), image.end()), *log_, 0,
+                  nullptr, past);
   }
 
   /// A state in which every other byte is `fill`.
@@ -103,6 +104,22 @@ TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
   EXPECT_EQ(slot_->restore(25s)->state[offsetof(replica::Ledger, time)], 1);
   EXPECT_EQ(slot_->restore(25s)->age, 15s);
   EXPECT_EQ(slot_->restore(5s)->age, -5s);
+}
+
+TEST_F(SlotTest, GivesNoLaterVariableTheValueOfOneThatARevisionHasDropped) {
+  const std::string declared = "Count : DINT; Old : INT := 5; Timers : ARRAY[1..2] OF CTU;";
+  restart(declared);
+  Bytes state = state_with(42);
+  const replica::Ledger ledger{.revision = 3};
+  std::memcpy(state.data(), &ledger, sizeof ledger);
+  ASSERT_TRUE(slot_->save(kCheckpoint, state, 10s));
+  flush();
+  restart(declared, {.dropped_in = {{"COUNT", 3}, {"OLD", 4}, {"TIMERS[].PV", 4}}});
+  EXPECT_EQ(restored("Count"), "42");
+  EXPECT_EQ(restored("Old"), "5");
+  EXPECT_EQ(restored("Timers[2].PV"), "0");
+  EXPECT_EQ(restored("Timers[2].CV"), "257");
+  EXPECT_EQ(slot_->leave_to_start(), replica::StartLeave::given);
 }
 
 TEST_F(SlotTest, TheLogHasEveryRetainedByteOfTheLastSaveHoweverFewChangeBetweenSaves) {

@@ -15,6 +15,7 @@ void for_each_field(auto& moves, const auto& visit) {
   visit("replaced_in", moves.replaced_in);
   visit("successors", moves.successors);
   visit("restarts_since", moves.restarts_since);
+  visit("dropped_in", moves.dropped_in);
 }
 
 }  // namespace
@@ -23,7 +24,8 @@ Past Moves::past_of(const plant::Plant& plant, const plant::Controller& controll
   Past past{.move = move,
             .moved_in = moved_in,
             .replaced_in = replaced_in,
-            .restarts_since = restarts_since};
+            .restarts_since = restarts_since,
+            .dropped_in = dropped_in};
   for (const std::optional<std::uint32_t> host : controller.numbered_seats()) {
     const std::string name = host ? plant.hosts[*host].name : "";
     if (successors.contains(name)) past.successors |= bit(past.seated_since.size());

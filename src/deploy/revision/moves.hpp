@@ -23,6 +23,7 @@ struct Moves {
   std::uint64_t replaced_in = 0;
   std::set<std::string> successors;
   std::uint64_t restarts_since = 0;
+  std::map<std::string, std::uint64_t> dropped_in;
 
   [[nodiscard]] std::uint64_t since(const std::string& host) const {
     return kept.contains(host) ? kept.at(host) : move;

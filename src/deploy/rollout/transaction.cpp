@@ -11,6 +11,7 @@
 #include "deploy/folder/news.hpp"
 #include "deploy/heal/inquiry.hpp"
 #include "deploy/plan/device_moves.hpp"
+#include "deploy/plan/dropped_values.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/new_settings.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -427,6 +428,7 @@ class Transaction {
     wanted.number = number;
     mark_changes({proposal_.change, proposal_.before, proposal_.after, status, options_.stopped},
                  proposal_.running, wanted);
+    note_dropped_values(proposal_.before, status, proposal_.programs, wanted);
   }
 
   void roll_out() {

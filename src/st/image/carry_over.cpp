@@ -33,6 +33,7 @@ class Carrier {
         carry_(carry),
         same_layout_(same_layout) {
     if (same_layout_) return;
+    dropped_ = old_layout.value("dropped", dropped_);
     if (carry == Carry::everything) {
       lasting_in_outs_ =
           new_layout.value("/declared/lasting_in_outs"_json_pointer, lasting_in_outs_);
@@ -357,9 +358,11 @@ class Carrier {
     if (to == nullptr && is_action(source.type)) drop_action(from, old_whole, source.retained);
     if (to == nullptr || (to->at("constant") && !moves_)) {
       drop_actions_in(source);
-      return note(source.retained || holds_retained(source.type),
-                  "{} was dropped: it is no longer a variable", name);
+      if (source.retained || holds_retained(source.type))
+        plan.drop(name, name + " was dropped: it is no longer a variable");
+      return;
     }
+    if (!dropped_.empty() && dropped_.contains(upper(name))) return drop_actions_in(source);
     const Item target = item(new_types_, *to, new_whole, is_excepted);
     if (source.retained && target.retained && to->contains("numbered") && lacks_notes())
       warn_of_numbers("edges and feedback wires of diagrams");
@@ -435,7 +438,7 @@ class Carrier {
 
   void note_changed(const Item& from, const Item& to, const std::string& name) {
     drop_actions_in(from);
-    if (from.retained || holds_retained(from.type)) plan.lose(type_change(from, to, name));
+    if (from.retained || holds_retained(from.type)) plan.drop(name, type_change(from, to, name));
   }
 
   void note_kept(const Item& from, const Item& to, const std::string& name) {
@@ -832,6 +835,8 @@ class Carrier {
   bool carries_by_number_ = false;
   LocatedMoves located_;
   std::set<std::string> lasting_in_outs_;
+  /// See with_dropped_notes.
+  std::set<std::string> dropped_;
   OutsideWrites old_writes_;
   /// Those of the new program.
   OutsideWrites added_writes_;

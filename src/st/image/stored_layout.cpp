@@ -98,6 +98,10 @@ std::vector<Piece> take_link_notes(json& layout) {
   return unlinked;
 }
 
+std::string with_dropped_notes(const std::string& layout, const std::set<std::string>& names) {
+  return "{\"dropped\":" + json(names).dump() + ',' + layout.substr(1);
+}
+
 json unfold(json layout) {
   if (!layout.contains("declared")) return layout;
   json& declared = layout["declared"];

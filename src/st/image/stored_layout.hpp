@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "st/image/namesakes.hpp"
 #include "st/program.hpp"
@@ -30,5 +31,9 @@ std::vector<Naming> namings_of(const nlohmann::json& owner, const char* list);
 std::string with_link_notes(const std::string& layout, std::span<const Piece> unlinked);
 /// Removes those notes, and returns them.
 std::vector<Piece> take_link_notes(nlohmann::json& layout);
+
+/// Notes that a program since this one has dropped these, as CarryPlan::dropped names them. A plan
+/// from the result leaves a variable of such a name at its initial value.
+std::string with_dropped_notes(const std::string& layout, const std::set<std::string>& names);
 
 }  // namespace vplc::st

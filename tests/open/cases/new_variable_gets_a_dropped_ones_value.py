@@ -1,5 +1,6 @@
 """While the plant is off, one deploy drops a retained variable, and the next adds a new one of its
-name. That starts with the dropped value. The control starts the plant between the two.
+name. That must start with its own value, and keep what it is given.
+The control starts the plant between the two.
 """
 
 
@@ -27,7 +28,12 @@ def test():
         plant.start()
         need(plant.running(), "no restart")
         got = plant.read("Pressure")
-        return got == "2.5", "the new variable's initial 2.5", got
+        plant.write("Pressure", 4.5)
+        plant.shut_down()
+        plant.start()
+        need(plant.running(), "no second restart")
+        got = [got, plant.read("Pressure")]
+        return got == ["2.5", "4.5"], "the new variable's initial 2.5, and then the 4.5 written", got
 
 
 main(test)

@@ -40,6 +40,10 @@ std::string rung_of(const std::string& type) {
   return "";
 }
 
+bool computes(const std::string& type) {
+  return rung_of(type).ends_with(",@.Dest);");
+}
+
 }  // namespace
 
 class Lowering::Sheets {
@@ -113,11 +117,16 @@ class Lowering::Sheets {
     // A loop of one block needs no mark.
     is_feedback |= source.from == &reader && at_.project_.rules >= Level::k0_9;
     if (upper(attribute(source.wire, "FromParam")) == "ENABLEOUT" &&
-        rung_of(upper(attribute(source.from->node, "Type"))).ends_with(",@.Dest);")) {
+        computes(upper(attribute(source.from->node, "Type")))) {
+      const bool is_cleared = at_.project_.rules >= Level::k0_9;
       at_.diagnostics().note_unconfirmed(
-          at_.here(),
-          "this EnableOut stays set after an overflow or a division by 0, as in the "
-          "manual of 2011; a newer controller may clear it");
+          at_.here(), fmt::format("this EnableOut {} after an overflow or a division by 0, and no "
+                                  "recording confirms that",
+                                  is_cleared ? "is cleared" : "stays set"));
+      if (is_cleared)
+        at_.diagnostics().note_new_rule(
+            Level::k0_9, at_.here(),
+            "this EnableOut is now cleared if the result is infinite or not a number");
     }
     sources_[&link] = {source.from, attribute(source.wire, "FromParam")};
     if (at_.is_prescan() || !(is_feedback || is(source.from->node, "IRef"))) return;
@@ -181,7 +190,7 @@ class Lowering::Sheets {
     if (!is_gated || at_.is_prescan()) at_.write(enable, at_.boolean(!at_.is_prescan()));
     at_.power = is_gated && !at_.is_prescan() ? at_.held(at_.read(enable), "BOOL")
                                               : at_.boolean(!at_.is_prescan());
-    at_.write(at_.member_of(tag, "EnableOut"), at_.power);
+    if (!tag.type->marks_first_run) at_.write(at_.member_of(tag, "EnableOut"), at_.power);
     return is_gated;
   }
 
@@ -193,8 +202,10 @@ class Lowering::Sheets {
       for (const char sign : rung)
         text += sign == '@' ? std::string(operand_of(item)) : std::string(1, sign);
       Series series = parse_rung(at_.diagnostics().keep(text), at_.here());
-      return at_.put_if(std::exchange(at_.power, at_.boolean(true)),
-                        [&] { at_.lower_series(placed(series), false); });
+      return at_.put_if(std::exchange(at_.power, at_.boolean(true)), [&] {
+        at_.lower_series(placed(series), false);
+        if (computes(type) && at_.project_.rules >= Level::k0_9) judge_result(tag_of(item));
+      });
     }
     const Instruction* instruction = find_instruction(type);
     if (instruction == nullptr || !instruction->is_block)
@@ -208,6 +219,13 @@ class Lowering::Sheets {
         element.operands.push_back(attribute(given, "Operand"));
     }
     at_.lower_instruction(element);
+  }
+
+  /// EnableOut says that the block has produced a valid result, which no infinity or NaN is.
+  void judge_result(const Value& tag) {
+    const Value result = at_.member_of(tag, "Dest");
+    if (!result.type->is(Shape::real)) return;
+    at_.write(at_.member_of(tag, "EnableOut"), at_.code("_0 - _0 = 0.0", {result.code}));
   }
 
   /// The rung is in no file, so all of it stands where the block does.

@@ -51,22 +51,16 @@ void reset(Lowering& at) {
   at.write(at.member_of(tag, type == "CONTROL" ? "POS" : "ACC"), at.number(0));
 }
 
-/// In its first run a block sees no rising edge, even if a deploy has added it with no prescan.
-void prime(Lowering& at, const Value& tag) {
-  if (at.project().rules < Level::k0_9 || !tag.offset || at.mnemonic() == "OSFI") return;
-  for (const char* name : {"CU", "CD", "LastBit"}) {
-    const Tag* const last = tag.type->members.find(name);
-    if (last != nullptr)
-      tag.root->primed_bits.push_back(8 * (*tag.offset + last->offset) + last->bit.value_or(0));
-  }
-}
-
 /// Those that Structured Text has in place of a rung's.
 void block(Lowering& at, std::string_view type) {
   const Value place = at.tag(0, type);
   const Expression& tag = place.code;
-  prime(at, place);
   at.put_if(at.is_prescan() ? at.boolean(true) : at.power, [&] {
+    // A block sees no edge in its first run, even if a deploy has added it with no prescan.
+    if (place.type->marks_first_run && !at.is_prescan()) {
+      at.put(fmt::format("IF NOT _0.EnableOut THEN LOGIX__{}(_0, TRUE); END_IF;", at.mnemonic()),
+             {tag});
+    }
     at.put(fmt::format("LOGIX__{}(_0, _1);", at.mnemonic()), {tag, at.boolean(at.is_prescan())});
   });
 }

@@ -320,6 +320,7 @@ bool Types::read_predefined(DataType& type) {
     append(type, {.name = "InstructFault", .alias_for = "Status.0"});
     append(type, {.name = "PresetInv", .alias_for = "Status.1"});
   }
+  type.marks_first_run = rules_ >= Level::k0_9 && (key == "FBD_COUNTER" || key == "FBD_ONESHOT");
   type.is_exact = type.is_complete = !key.starts_with("FBD_") && key != "MODULE";
   return true;
 }

@@ -39,8 +39,6 @@ struct Tag {
   bool is_transient = false;
   /// By offset, the presets and lengths that rungs state.
   mutable std::map<std::uint32_t, std::int32_t> presets;
-  /// The numbers of the bits that begin at 1, whatever was saved.
-  mutable std::vector<std::uint32_t> primed_bits;
   /// Of a module's tag that a description states, the runs of bytes that lie as their addresses do.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> wired_runs;
 
@@ -87,6 +85,9 @@ struct DataType {
   bool is_exact = true;
   /// False if it has members that the export does not name.
   bool is_complete = true;
+  /// Of a block that looks for edges. Its EnableOut begins FALSE whatever was saved, and so tells
+  /// its first run from the others.
+  bool marks_first_run = false;
   int depth = 0;
 
   [[nodiscard]] bool is(Shape other) const { return shape == other; }

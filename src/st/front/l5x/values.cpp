@@ -50,6 +50,20 @@ void skip_list(Scanner& scanner) {
   }
 }
 
+/// See DataType::marks_first_run.
+void mark_first_runs(const DataType& type, Memory memory) {
+  if (type.marks_first_run) {
+    const Tag& mark = *type.members.find("EnableOut");
+    return put_bit(memory.subspan(mark.offset), mark.bit.value_or(0), false);
+  }
+  for (const Tag& member : type.members) {
+    if (member.type != nullptr) mark_first_runs(*member.type, memory.subspan(member.offset));
+  }
+  if (!type.is(Shape::array) || type.element->is_scalar()) return;
+  for (std::size_t at = 0; at < type.count(); ++at)
+    mark_first_runs(*type.element, memory.subspan(at * type.element->size));
+}
+
 class ValueReader {
  public:
   explicit ValueReader(Position position) : position_(position) {}
@@ -69,7 +83,6 @@ class ValueReader {
       if (std::ranges::count(saved, 0) == sizeof value)
         std::memcpy(saved.data(), &value, sizeof value);
     }
-    for (const std::uint32_t bit : tag.primed_bits) put_bit(memory, bit, true);
   }
 
  private:
@@ -275,6 +288,7 @@ Number read_number(std::string_view text, Position position) {
 std::string saved_value(const Tag& tag) try {
   std::string bytes(tag.type->size, '\0');
   ValueReader(tag.position).read_tag(tag, bytes);
+  mark_first_runs(*tag.type, bytes);
   return bytes;
 } catch (CompileError& error) {
   error.position = tag.position;
