@@ -861,6 +861,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 `tests/open/cases/odd_values_in_connectors.py` expected a reference to give the value that it leads to. It now expects `bad_tag` and a refused read, and adds a reference in an instance and a write of a list. It no longer prints what MQTT had, which it never judged.
 
+`Change.ThatMovesAnAxisGivesItsOldDriveAQuickStop` expected a question about a drive that would coast. That drive is now stopped first, so it checks what the change waits for. The case with real processes no longer gives `--accept-loss`.
+
 ## 0.9.0, by second readers
 
 ### Stops, disks and waits for a standby

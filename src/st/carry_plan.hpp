@@ -37,6 +37,18 @@ struct RemovedStep {
   [[nodiscard]] std::string loss() const;
 };
 
+/// A drive whose control word lies beyond the new program's outputs. It gets 0 after the change, on
+/// which it would coast, so the old program must stop it first. All are places in the old image.
+struct LeftDrive {
+  std::uint32_t status_word = 0;
+  std::optional<std::uint32_t> io_status;
+  /// See WiredAxis::Members.
+  std::uint32_t is_interrupted = 0;
+
+  /// Whether it says that it has power, and has not ended a quick stop.
+  [[nodiscard]] bool may_move(ByteView old_image) const;
+};
+
 /// One dimension of an array, each element of which is carried as the first is.
 struct Repeat {
   std::uint32_t count = 0;
@@ -101,6 +113,9 @@ class CarryPlan {
   /// is known not to have been made.
   [[nodiscard]] bool endangers(ByteView old_image, bool is_unedited) const;
 
+  void leave_drive(const LeftDrive& drive) { left_drives_.push_back(drive); }
+  [[nodiscard]] std::span<const LeftDrive> left_drives() const { return left_drives_; }
+
   void remove_steps(std::vector<RemovedStep> steps) { removed_steps_ = std::move(steps); }
   [[nodiscard]] const std::vector<RemovedStep>& removed_steps() const { return removed_steps_; }
   /// Gives up each whose loss `is_accepted`.
@@ -145,6 +160,7 @@ class CarryPlan {
   std::set<std::string> warned_;
   std::set<std::string> dropped_;
   std::vector<RemovedStep> removed_steps_;
+  std::vector<LeftDrive> left_drives_;
   /// Only their `from` and `repeats` count.
   std::vector<Step> counts_;
   std::set<std::string> risks_of_counts_;

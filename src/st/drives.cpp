@@ -1,6 +1,7 @@
 #include "st/drives.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 
 #include "st/carry_plan.hpp"
@@ -122,6 +123,17 @@ std::vector<WiredAxis> wired_axes(const Program& program) {
   return axes;
 }
 
+bool LeftDrive::may_move(ByteView old_image) const {
+  constexpr std::uint16_t kOperationEnabled = 0x04;
+  constexpr std::uint16_t kStateAndTargetReached = 0x46F;
+  constexpr std::uint16_t kQuickStopEnded = 0x407;
+  // The last inputs of a silent coupler tell nothing, and it gets no outputs.
+  if (io_status && (old_image[*io_status] & 1) == 0) return false;
+  std::uint16_t status = 0;
+  std::memcpy(&status, &old_image[status_word], sizeof status);
+  return (status & kOperationEnabled) != 0 && (status & kStateAndTargetReached) != kQuickStopEnded;
+}
+
 void stop_left_drives(const Program& from, const Program& to, CarryPlan& plan) {
   for (const WiredAxis& axis : wired_axes(from)) {
     // Under the rules of 0.8, a change must do and ask what a host of 0.8.0 would.
@@ -130,10 +142,10 @@ void stop_left_drives(const Program& from, const Program& to, CarryPlan& plan) {
     const std::uint32_t at = to.outputs().offset + *axis.control_word;
     if (is_sent && has_variable_at(to, at)) continue;
     if (!is_sent) {
-      plan.warn(
-          fmt::format("the drive of {} gets a control word of 0, on which it coasts: switch its "
-                      "power off first",
-                      axis.name));
+      const std::uint32_t inputs = from.inputs().offset;
+      plan.leave_drive({inputs + axis.status_word.value(),
+                        axis.io_status ? std::optional(inputs + *axis.io_status) : std::nullopt,
+                        *axis.members.is_interrupted});
       continue;
     }
     plan.convert({}, {at, 1}, [](ByteView /*old*/, ByteSpan word) {

@@ -192,9 +192,19 @@ TEST(Change, ThatMovesAnAxisGivesItsOldDriveAQuickStop) {
   rig.change_to(wired_at(8));
   rig.scan(2);
   EXPECT_EQ(rig.image()[wired_at(8)->outputs().offset], st::kQuickStop);
-  // No output lies beyond the program's last.
-  EXPECT_THAT(st::plan_online_change(*wired_at(8), *wired_at(0)).risks(),
-              testing::Contains(HasSubstr("the drive of A gets a control word of 0")));
+  // No output lies beyond the program's last, so the host has the old program stop that drive.
+  const st::CarryPlan plan = st::plan_online_change(*wired_at(8), *wired_at(0));
+  ASSERT_EQ(plan.left_drives().size(), 1);
+  Bytes image(rig.image().begin(), rig.image().end());
+  for (const auto& [status, may_move] : {std::pair<std::uint16_t, bool>(0x27, true),
+                                         {0x07, true},
+                                         {0x0F, true},
+                                         {0x407, false},
+                                         {0x40, false},
+                                         {0x23, false}}) {
+    std::memcpy(&image[wired_at(8)->inputs().offset + 8], &status, sizeof status);
+    EXPECT_EQ(plan.left_drives()[0].may_move(image), may_move) << status;
+  }
 }
 
 TEST(Change, ThatRemovesABlockEndsItsHoldItsJogAndItsProbe) {

@@ -5,6 +5,7 @@
 #include "base/file.hpp"
 #include "host/spec.hpp"
 #include "sim/scenario.hpp"
+#include "sim/stock_line.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::sim {
@@ -129,6 +130,36 @@ TEST(AxisCutOff, IsOnlyThatOfACouplerWhichGetsNoOutputs) {
   EXPECT_EQ(read_tag(plant.world, 0, "B.WasCutOff"), 1U);
   plant.machine().set_power(2, true);
   EXPECT_TRUE(plant.becomes_healthy());
+}
+
+// No stock device can reboot without a trip, since it closes its connection or takes none.
+TEST(AxisOnAStockDevice, IsNoLongerHomedAfterTheShortestTrip) {
+  const st::TemporaryFolder folder;
+  write_file(folder.path() / "axis.st", R"(PROGRAM Main
+VAR A : AXIS_REF; Home : MC_Home := (HomingMode := mcDirect); Scans AT %QD8 : UDINT; END_VAR
+Scans := Scans + 1;
+Home(Axis := A, Execute := Scans > 5);
+END_PROGRAM
+VAR_CONFIG Main.A.Drive.Position AT %ID4 : DINT; Main.A.Drive.IoStatus AT %IB3 : BYTE; END_VAR
+)");
+  const auto program = st::compile({folder.path() / "axis.st"},
+                                   {.period = stock::kPeriod, .cache_folder = folder.path()});
+  const ByteView image = program->initial_image();
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    sim::Setup setup =
+        stock::setup_of(seed, stock::kPeriod / 4, [&](plant::Controller& controller) {
+          CouplerMap& device = controller.io.couplers[stock::kValve];
+          device.inputs = {4, 4};
+          if (seed % 2 == 0) device.hold_inputs = true;
+        });
+    setup.programs = {{program, std::make_shared<Bytes>(image.begin(), image.end())}};
+    stock::Line line(std::move(setup), [](World&) {});
+    ASSERT_EQ(read_tag(line.world, 0, "A.Homed"), 1U);
+    line.device(stock::kValve).refusals = 1;
+    if (seed > 4) line.world.host(line.primary()).crash_after(seed);
+    line.world.run_for(50 * stock::kPeriod);
+    EXPECT_EQ(read_tag(line.world, 0, "A.Homed"), 0U) << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, AxisBreak, testing::Values(Level::k0_8, Level::k0_9));

@@ -228,6 +228,28 @@ std::optional<std::uint32_t> Clients::hold_changes_for_tasks(Image& image,
   return dropped;
 }
 
+std::span<const st::LeftDrive> Clients::hold_changes_for_drives(const Image& image,
+                                                                const Editions& editions) {
+  const Ledger& ledger = image.ledger();
+  const ByteView variables = image.state().subspan(kLedgerBytes);
+  std::span<const st::LeftDrive> drives;
+  for (Entry& entry : entries()) {
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting || ledger.halted() ||
+        !can_change(request, ledger, editions.newest()))
+      continue;
+    const st::CarryPlan& plan = request.change->plan;
+    const auto may_move = [&](const st::LeftDrive& drive) { return drive.may_move(variables); };
+    // A change that is about to be refused must stop nothing.
+    if (std::ranges::none_of(plan.left_drives(), may_move) ||
+        plan.step_in_the_way(variables, /*is_stopped=*/false, /*is_faulted=*/false) != nullptr)
+      continue;
+    entry.stage = Stage::held;
+    drives = plan.left_drives();
+  }
+  return drives;
+}
+
 void Clients::queue_surplus() {
   const auto enters = [](const Entry& entry) {
     return entry.stage == Stage::waiting && entry.request->kind == Request::Kind::write;

@@ -43,6 +43,10 @@ class Clients {
   /// Gives the latched bit of %I whose pulses a change will drop since it cannot wait for them.
   /// Must follow `hold_changes`.
   std::optional<std::uint32_t> hold_changes_for_tasks(Image& image, const Editions& editions);
+  /// Keeps a change out of the scan while a drive that it leaves may move. Gives the drives that
+  /// the scan must stop for that. Must follow all other holds.
+  std::span<const st::LeftDrive> hold_changes_for_drives(const Image& image,
+                                                         const Editions& editions);
   /// Keeps out of the next scan those that may queue, and that it has no room for.
   void queue_surplus();
   /// Makes the first waiting change of program that fits the settled image, and turns away the

@@ -36,6 +36,10 @@ void AxisBreaks::halt_all(Image& image) {
     put(image, {st::kHaltMarkAt, st::kAxesHalted, {&st::kAxesHalted, 1}});
 }
 
+void AxisBreaks::stop_drives(std::span<const st::LeftDrive> drives, Image& image) {
+  for (const st::LeftDrive& drive : drives) put_for_axis(image, drive.is_interrupted, kTrue);
+}
+
 void AxisBreaks::tell(const Edition& edition, const Context& context, Image& image) {
   // Devices that the controller drives itself are in no roster.
   const CouplerSet cut_off =

@@ -4,6 +4,7 @@
 //  - A deploy has added or removed the coupler that gives an axis its position.
 //  - That coupler has rebooted, or the link that gives the position is not valid.
 //  - That coupler has been silent so long that it gets no outputs.
+//  - A deploy is about to leave the axis's drive with no control word.
 //
 // It does so by patches that join the scan's writes, so a replay makes them too.
 #pragma once
@@ -11,6 +12,7 @@
 #include "replica/context.hpp"
 #include "replica/state/departures.hpp"
 #include "replica/state/image.hpp"
+#include "st/carry_plan.hpp"
 #include "st/drives.hpp"
 #include "wire/patch.hpp"
 
@@ -34,6 +36,7 @@ class AxisBreaks {
   /// A coupler that comes back from a silence with the life that it had has not rebooted.
   void note_roster(const Roster& last, const Roster& next, const Departures& departures);
   void halt_all(Image& image);
+  void stop_drives(std::span<const st::LeftDrive> drives, Image& image);
   /// Call it once the image has this scan's inputs and links.
   void tell(const Edition& edition, const Context& context, Image& image);
   void add_to(std::span<const ByteView>& writes) {

@@ -44,6 +44,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
     const Context& context = copy.context;
     const Edition& before = context.edition_of(ledger);
     const auto dropped = clients.hold_changes_for_tasks(image, context.editions);
+    breaks.stop_drives(clients.hold_changes_for_drives(image, context.editions), image);
     clients.queue_surplus();
     // Converting large arrays is long work, which a takeover would only begin again.
     std::optional<LongScan> long_change;

@@ -33,7 +33,7 @@ def test():
         plant.start()
         need(plant.running(), "no second restart")
         got = [got, plant.read("Pressure")]
-        return got == ["2.5", "4.5"], "the new variable's initial 2.5, and then the 4.5 written", got
+        return got == ["2.5", "4.5"], "the initial 2.5, and then the 4.5 written", got
 
 
 main(test)

@@ -46,7 +46,7 @@ def test():
             plant.write("Main.Off", "TRUE")
         else:
             need(
-                plant.deploy(wired_at(0), "--accept-loss").returncode == 0, "the deploy was refused"
+                plant.deploy(wired_at(0)).returncode == 0, "the deploy was refused"
             )
         time.sleep(7)
         way = plant.read("Main.Way")
