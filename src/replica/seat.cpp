@@ -493,6 +493,10 @@ void Seat::on(const wire::Paths& paths, Instant arrived) {
 
 void Seat::on(const wire::DeviceWord& word, Instant /*arrived*/) {
   if (!devices_ || !is_other_seat(word.seat)) return;
+  if (word.what == wire::DeviceWord::What::served) {
+    if (auto* follower = std::get_if<Follower>(&role_)) follower->on_served(word.seat, word.cycle);
+    return;
+  }
   devices_->on(word, is_primary() ? &copy_->ledger() : nullptr);
   resign_if_departing();
 }

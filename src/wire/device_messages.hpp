@@ -45,7 +45,9 @@ struct DeviceWord {
     owes,
     /// These devices have failed under the lease of that cycle.
     failed,
-    last = failed
+    /// The primary has outlived the time for that cycle's outputs. Sent only from Level::k0_9.
+    served,
+    last = served
   };
 
   static constexpr Kind kKind = Kind::device_word;

@@ -31,6 +31,12 @@ constexpr std::array kKinds{
     Kind{.name = "NoCouplers"},
     Kind{.name = "Devices", .seats = 4, .has_devices = true},
     Kind{.name = "DevicesAndAWitness", .seats = 4, .has_devices = true, .has_witness = true},
+    Kind{.name = "DevicesAndTwoStandbys", .seats = 4, .standbys = 2, .has_devices = true},
+    Kind{.name = "DevicesTwoStandbysAndAWitness",
+         .seats = 4,
+         .standbys = 2,
+         .has_devices = true,
+         .has_witness = true},
     Kind{.name = "CouplersOnThree", .seats = 3, .standbys = 2, .has_couplers = true},
     Kind{.name = "CouplersAndAWitness", .seats = 3, .has_couplers = true, .has_witness = true},
     Kind{.name = "NoCouplersOnThree", .seats = 3},
@@ -50,6 +56,7 @@ Setup setup_of(const Kind& kind, std::uint64_t seed) {
                                                 .period = stock::kPeriod,
                                                 .coordinator = !kind.has_couplers},
                                                seed);
+  if (kind.has_devices) setup.plant.controllers[0].standbys = kind.standbys;
   setup.plant.level = Level::k0_8;
   setup.plant.heal_after = 1s;
   setup.plant.hosts[kind.seats - 1].witness = kind.has_witness;
@@ -186,7 +193,7 @@ TEST_P(SeatGoesBack, AndAHostThatDiesAtAnyStepIsHealed) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Healing, SeatGoesBack, testing::ValuesIn(std::span(kKinds).first(5)));
+INSTANTIATE_TEST_SUITE_P(Healing, SeatGoesBack, testing::ValuesIn(std::span(kKinds).first(7)));
 
 using SeatMoves = testing::TestWithParam<Kind>;
 

@@ -76,6 +76,18 @@ TEST(LateEdges, NoPulseIsLostUntoldWhenAnyHostDiesOrStalls) {
   }
 }
 
+TEST(LateEdges, NoPulseIsLostWhenTheTieBreakerOrOneOfTwoStandbysDies) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Line line(seed, kPeriod / 50);
+    line.world.host(kHasTwoStandbys ? 1 + seed % 3 : kTieBreaker).crash();
+    constexpr std::uint32_t kPulses = 20;
+    for (std::uint32_t count = 0; count < kPulses; ++count) pulse(line, kPeriod / 12);
+    line.world.run_for(3 * kPulses * kPeriod);
+    EXPECT_EQ(bottles(line), kPulses) << "seed " << seed;
+    EXPECT_FALSE(has_alarm(line)) << "seed " << seed;
+  }
+}
+
 TEST(LateEdges, NoPulseIsLostUntoldOrCountedTwiceWhateverStalls) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Line line(seed, kPeriod / 5);

@@ -190,7 +190,7 @@ class Line {
     for (const StockDevice::Write& write : which.log) {
       ASSERT_TRUE(number_at(write) == 0 || number_at(write) >= newest || may_go_back)
           << "seed " << world.setup().seed << " at " << to_ms(write.time);
-      ASSERT_TRUE(last == nullptr || last->host == write.host ||
+      ASSERT_TRUE(last == nullptr || last->host == write.host || write.sequence != 0 ||
                   write.time > last->time + kPeriod / 10)
           << "two writers, seed " << world.setup().seed << " at " << to_ms(write.time);
       newest = std::max(newest, number_at(write));

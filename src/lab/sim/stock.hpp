@@ -14,6 +14,8 @@ struct StockDevice {
     Duration time{};
     std::uint32_t host = 0;
     Bytes outputs;
+    /// Unless 0, the device is an adapter, and drops a write with a lower one than the last.
+    std::uint64_t sequence = 0;
   };
 
   std::vector<Write> log;

@@ -34,6 +34,15 @@ class Driver final : public device::Driver {
   Driver(const Cable& cable, CouplerMap map, Duration poll, device::Listener& listener)
       : cable_(cable), map_(std::move(map)), poll_(poll), listener_(listener) {}
 
+  /// It is an adapter whose connection moves with the primary.
+  void go_on_from(const device::Memory& inherited) {
+    memory_.back() = 1;
+    is_connected_ = inherited == memory_;
+  }
+  [[nodiscard]] device::Memory memory() const override {
+    return is_connected_ ? memory_ : device::Memory{};
+  }
+
   void lease(Instant until) override { lease_ = until; }
   void order(const device::Orders& orders) override { orders_ = orders; }
   void hurry() override { exchange_at_ = Instant::min(); }
@@ -113,11 +122,14 @@ class Driver final : public device::Driver {
     Timeline& timeline = cable_.around.timeline;
     reading_->ended = ends_at_ += device.hold_up;
     const Duration trip = way + std::exchange(device.hold_up, {});
-    timeline.after(
-        trip, [&device, write = StockDevice::Write{timeline.now() + trip, cable_.host,
-                                                   drives ? orders_.outputs : map_.safe_outputs}] {
-          device.log.push_back(write);
-        });
+    // A successor's sequence numbers are above all that earlier scans allowed. See spec/fence.
+    const std::uint64_t sequence = memory_.back() != 0 ? orders_.number : 0;
+    const StockDevice::Write write{timeline.now() + trip, cable_.host,
+                                   drives ? orders_.outputs : map_.safe_outputs, sequence};
+    timeline.after(trip, [&device, write] {
+      if (device.log.empty() || write.sequence >= device.log.back().sequence)
+        device.log.push_back(write);
+    });
   }
 
   void end_exchange() {
@@ -142,6 +154,7 @@ class Driver final : public device::Driver {
   Duration poll_;
   device::Listener& listener_;
   device::Orders orders_;
+  device::Memory memory_{};
   Instant lease_ = Instant::min();
   Instant exchange_at_ = Instant::min();
   Instant silent_since_ = kNever;
@@ -226,9 +239,12 @@ class Port final : public replica::DevicePort, replica::Steward::Outside {
 
   std::unique_ptr<device::Driver> make_driver(const IoMap& io, std::size_t device,
                                               device::Listener& listener,
-                                              const device::Memory& /*inherited*/) override {
-    return std::make_unique<Driver>(cable_to(device), io.couplers[device],
-                                    io.device_of(device)->poll, listener);
+                                              const device::Memory& inherited) override {
+    const DeviceMap& map = *io.device_of(device);
+    auto driver =
+        std::make_unique<Driver>(cable_to(device), io.couplers[device], map.poll, listener);
+    if (map.enip && map.enip->originator != 0) driver->go_on_from(inherited);
+    return driver;
   }
   void publish(std::size_t device, const replica::DeviceReport& report) override {
     published_[device] = report;

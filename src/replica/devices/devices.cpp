@@ -1,5 +1,6 @@
 #include "replica/devices/devices.hpp"
 
+#include "replica/devices/output_times.hpp"
 #include "replica/io/inputs.hpp"
 
 namespace vplc::replica {
@@ -57,6 +58,7 @@ void Devices::reserve() {
   if (orders_.io && orders_.io->couplers == io.couplers) return;
   orders_.io = std::make_shared<IoMap>(io);
   orders_.has_only_adapters = std::ranges::all_of(io.devices, &DeviceMap::is_cyclic);
+  tells_of_outputs_ = replica::tells_of_outputs(context_.timing, io);
   for (const CouplerMap& map : std::span(io.couplers).subspan(seen_.size())) {
     seen_.push_back({&kNoReport});
     orders_.devices.push_back({{.outputs = Bytes(map.outputs.size),
@@ -73,6 +75,7 @@ void Devices::follow_settings() {
   const IoMap& io = context_.spec.io;
   lease_.set_period(context_.spec.period, context_.pace());
   orders_.period = context_.pace();
+  tells_of_outputs_ = replica::tells_of_outputs(context_.timing, io);
   orders_.io = std::make_shared<IoMap>(io);
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     device::Orders& orders = orders_.devices[number].orders;
@@ -251,7 +254,9 @@ void Devices::judge(Image& image, std::size_t number, DeviceRecord& record,
     record.lock(scan.scan);
     if (record.is_driven != 0) record.news |= kStatusTripped;
   }
-  image.set(image.valid_for(number), serves ? steps_until(seen.stale_at, scan.began, context_) : 0);
+  // A successor counts from when this scan was due, though it may have begun earlier.
+  const Instant from = std::max(scan.began, scan.due);
+  image.set(image.valid_for(number), serves ? steps_until(seen.stale_at, from, context_) : 0);
 }
 
 void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record, bool is_new,
@@ -537,14 +542,12 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   orders_.served &= ~(deferred_ | waiting);
   // Safe values wait for nothing, and neither do a successor's first outputs.
   const bool is_first = std::exchange(orders_.cycle, scan.cycle) == 0;
-  // A death just before the outputs costs the rest of this period, the next, and the time to notice
-  // it. An adapter needs no time to answer, so its outputs leave later.
-  const Duration lead = std::min(timing.lead, timing.period / 2);
-  const Instant usual =
-      next_scan - timing.period + (orders_.has_only_adapters ? lead * 7 / 5 : lead);
+  Instant usual = usual_outputs(timing, orders_.has_only_adapters, next_scan);
+  if (!is_first) usual = std::min(usual, latest_outputs(timing, orders_.fenced_due));
   orders_.due = std::max({now, lease_.writes_from(), is_first || ledger.halted() ? now : usual});
   // In a handover that is on time, earlier outputs would only lengthen the next gap.
-  const bool is_overdue = paths.cut_off() != 0 || now > next_scan - timing.period * 3 / 4;
+  const bool is_overdue = std::exchange(follows_takeover_, false) || paths.cut_off() != 0 ||
+                          now > next_scan - timing.period * 3 / 4;
   orders_.fenced_due = is_first && is_overdue ? now : orders_.due;
   orders_.lease = lease_.until();
   orders_.next_scan = next_scan;

@@ -43,6 +43,9 @@ class Devices {
 
   /// The copy now holds this scan.
   void on_held(ScanId scan, const Ledger& ledger);
+  /// This copy has won a claim against another primary, whose last outputs may never have left.
+  void note_takeover() { follows_takeover_ = true; }
+  [[nodiscard]] bool follows_takeover() const { return follows_takeover_; }
   /// The held scan is secure, and every majority of the seats has one that knows of it.
   void on_secure(Image& image, ScanId scan, Instant next_scan);
 
@@ -69,6 +72,10 @@ class Devices {
   [[nodiscard]] CouplerSet ready(const Ledger& ledger, Instant now);
   /// Those that may have been on when this seat ended the run.
   [[nodiscard]] CouplerSet left_on() const { return left_on_; }
+  /// As in output_times.hpp, for the held scan.
+  [[nodiscard]] bool tells_of_outputs(const Ledger& ledger) const {
+    return tells_of_outputs_ && ledger.level >= Level::k0_9 && !ledger.halted();
+  }
   [[nodiscard]] CouplerSet locked(const Ledger& ledger) const;
   [[nodiscard]] std::uint64_t dropped_answers() const { return port_->paths().dropped; }
   /// Adds to what the primary has said.
@@ -143,6 +150,8 @@ class Devices {
   LateEdges late_edges_;
   /// It has scanned in this term.
   bool has_scanned_ = false;
+  bool follows_takeover_ = false;
+  bool tells_of_outputs_ = false;
   /// The newest that it began, and whether the program stood still before that.
   ScanId scan_;
   bool was_halted_ = false;

@@ -38,10 +38,11 @@ class Candidate {
   void describe_hopes(SeatStatus& status) const;
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// The record is the one that it claimed for want of, and it can still take it into its claim.
+  /// Stock devices get no outputs of an inherited scan, so for them it makes that scan itself.
   [[nodiscard]] bool can_adopt(const wire::Sync& sync) const {
-    return copy_.has_sibling() && sync.epoch == copy_.base && sync.epoch == copy_.epoch &&
-           sync.epoch > copy_.left && sync.from == copy_.held && sync.fragments == 1 &&
-           copy_.context.now() < began_ + copy_.context.timing.suspicion;
+    return copy_.context.devices == nullptr && copy_.has_sibling() && sync.epoch == copy_.base &&
+           sync.epoch == copy_.epoch && sync.epoch > copy_.left && sync.from == copy_.held &&
+           sync.fragments == 1 && copy_.context.now() < began_ + copy_.context.timing.suspicion;
   }
   /// It has just asked the voters to fence that primary, and it may yet win. Yielding now would
   /// leave the primary to find the fence and claim again.

@@ -1,6 +1,7 @@
 #include "replica/roles/follower.hpp"
 
 #include "replica/devices/devices.hpp"
+#include "replica/devices/output_times.hpp"
 
 namespace vplc::replica {
 
@@ -162,7 +163,37 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   const Duration turn = (second ? timing.stagger : Duration()) + handicap_of(copy_.context);
   late_at = std::max(late_at + copy_.claim_lag() + turn, spared_until_);
   detector_.expect(timing, {late_at, grace_ends + turn, utmost + turn, turn});
+  told_at_ = kNever;
+  if (copy_.context.devices != nullptr)
+    await_outputs(sync, {late_at, grace_ends + turn, utmost + turn, turn});
   doubted_ = doubted_ && detector_.late_at() - timing.doubt <= arrived;
+}
+
+void Follower::await_outputs(const wire::Sync& sync, const schedule::Detector::Terms& for_record) {
+  const Context& context = copy_.context;
+  const bool is_first = sync.duty == Duty::release || sync.duty == Duty::watch;
+  if (!is_first || sync.fragments == 0 || sync.scan != copy_.held || !paired() ||
+      !context.devices->tells_of_outputs(copy_.ledger()))
+    return;
+  const Instant late_at =
+      std::max(outputs_missed(context.timing, copy_.due) + copy_.claim_lag() + for_record.turn,
+               spared_until_);
+  if (late_at >= for_record.late_at) return;
+  told_at_ = outputs_told(context.timing, copy_.due);
+  for_record_ = for_record;
+  detector_.expect(context.timing, {late_at, Instant::min(), for_record.utmost, for_record.turn});
+}
+
+void Follower::await_record() {
+  told_at_ = kNever;
+  detector_.expect(copy_.context.timing, for_record_);
+  doubted_ = false;
+}
+
+void Follower::on_served(SeatIndex seat, Cycle cycle) {
+  if (told_at_ != kNever && seat == wire::seat_of(copy_.epoch) && cycle == copy_.held.cycle &&
+      detector_.waiting())
+    await_record();
 }
 
 Duration Follower::sending_time(std::size_t fragments) const {
@@ -170,6 +201,7 @@ Duration Follower::sending_time(std::size_t fragments) const {
 }
 
 void Follower::wait_until(Instant time) {
+  told_at_ = kNever;
   detector_.expect(copy_.context.timing, {time + handicap_of(copy_.context)});
   doubted_ = false;
 }
@@ -404,6 +436,10 @@ Turn Follower::poll(Instant drained) {
   // First, since a candidate sends nothing until it has won.
   if (drained >= copy_.releaser.deadline() && audit_outputs()) copy_.releaser.poll(drained);
   if (drained >= relay_.deadline()) relay_.poll(copy_.context.now());
+  // Any later word of that lane shows as much, such as its answer to a knock.
+  if (drained >= told_at_ && detector_.waiting() &&
+      copy_.context.heard_from(wire::seat_of(copy_.epoch)) >= told_at_)
+    await_record();
   if (drained >= doubt_at()) doubt(copy_.context.now());
   if (!copy_.has_base() && drained >= detector_.deadline()) detector_.rest();
   if (copy_.suspects(detector_, wire::seat_of(copy_.epoch), drained)) return Turn::claim;

@@ -20,6 +20,8 @@ class Follower {
   void adopt(const wire::Sync& sync);
   Turn on_answer(const wire::Answer& answer, Instant arrived);
   void on_word(const wire::Word& word, Instant arrived);
+  /// That seat has outlived the time for the outputs of that cycle to its stock devices.
+  void on_served(SeatIndex seat, Cycle cycle);
   void on_dismissed(Life life);
   void on_saved(const Checkpoint& checkpoint);
   /// Sends at once the frames that it holds, if any.
@@ -53,6 +55,8 @@ class Follower {
   void acknowledge(wire::Progress progress, Cycle asked, std::uint32_t version = 0);
   [[nodiscard]] Duration sending_time(std::size_t fragments) const;
   void wait_until(Instant time);
+  void await_outputs(const wire::Sync& sync, const schedule::Detector::Terms& for_record);
+  void await_record();
   [[nodiscard]] Instant doubt_at() const;
   [[nodiscard]] Instant test_reach_at() const;
   void tell_reach();
@@ -88,6 +92,10 @@ class Follower {
   Instant heard_at_;
   Instant applied_at_;
   schedule::Detector detector_;
+  /// While the detector waits for word of the held scan's outputs: when that is due, and the wait
+  /// for the next record that follows it. See devices/output_times.hpp.
+  Instant told_at_ = kNever;
+  schedule::Detector::Terms for_record_;
   Epoch offer_{};
   Instant offer_again_at_ = kNever;
 };

@@ -1,6 +1,7 @@
 #include "replica/roles/primary.hpp"
 
 #include "replica/devices/devices.hpp"
+#include "replica/devices/output_times.hpp"
 #include "replica/exchange/exchange.hpp"
 #include "replica/start/evidence.hpp"
 
@@ -62,7 +63,10 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   if (turn == Turn::inherit) copy.context.activity.handovers.add(former_primary);
   if (turn == Turn::win && !was_primary) {
     copy.planner.strike(former_primary);
-    if (copy.context.devices != nullptr) copy.context.devices->paths.note_ousted(former_primary);
+    if (Devices* const devices = copy.context.devices) {
+      devices->paths.note_ousted(former_primary);
+      devices->note_takeover();
+    }
     copy.context.activity.takeovers.add(former_primary);
   }
   return copy;
@@ -385,6 +389,9 @@ Turn Primary::dispatch(Instant now) {
   secure_ = false;
   succession_.on_scan();
   press_for_lease(now);
+  const bool tells =
+      context.devices != nullptr && context.devices->tells_of_outputs(copy_.ledger());
+  tell_at_ = tells ? outputs_told(context.timing, copy_.due + copy_.usual_wait) : kNever;
   if (group_.size() > 0) {
     await_record(record->changes.size(), now);
   } else if (!awaits_standby()) {
@@ -499,8 +506,10 @@ void Primary::release(Instant now) {
 Instant Primary::scan_at() const {
   if (deaf_at_ != kNever) return deaf_at_;
   if (inputs_by_ != Instant::min()) return inputs_by_;
-  const bool waits =
-      frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
+  // Witnesses have no inputs, so stock devices need their answers only for the lease.
+  const bool needs_answers = copy_.context.devices == nullptr || leased_ != copy_.held.cycle;
+  const bool waits = frames_ == Frames::early ||
+                     (frames_ == Frames::sent && !copy_.releaser.settled() && needs_answers);
   const Instant latest = copy_.timetable().last_scan;
   return waits ? std::max(latest, answers_by_)
                : std::clamp(succession_.probe_ends(), copy_.due - head_start(), latest);
@@ -511,6 +520,10 @@ Instant Primary::scan_at() const {
 /// clients' calls need the time between two scans, and links have a timetable of their own.
 Duration Primary::head_start() const {
   const Context& context = copy_.context;
+  // Stock devices may have missed the inherited scan's outputs, and only a new scan gives them any.
+  if (context.devices != nullptr && copy_.held.cycle == inherited_ &&
+      context.devices->follows_takeover())
+    return context.timing.head_start;
   if (!context.services.recovery.is_unsteady(copy_.due)) return {};
   const Releaser& releaser = copy_.releaser;
   const bool is_done = frames_ == Frames::sent && secure_ && copy_.held.cycle != inherited_ &&
@@ -599,6 +612,15 @@ void Primary::press_for_lease(Instant now) {
     if (frames_ == Frames::sent) copy_.releaser.repeat_now();
     group_.repeat_now(now);
   }
+}
+
+void Primary::tell_of_outputs() {
+  tell_at_ = kNever;
+  if (group_.size() == 0) return;
+  Context& context = copy_.context;
+  context.to_seat(
+      group_.seat_at(0),
+      wire::DeviceWord{context.spec.seat, wire::DeviceWord::What::served, 0, copy_.held.cycle});
 }
 
 /// With a third host, one failure leaves two disks. Of two hosts the survivor still makes writes,
@@ -849,6 +871,7 @@ void Primary::depart(Instant now) {
 Turn Primary::poll(Instant drained) {
   if (receipts_.poll(drained)) confirm_writes();
   clients_.expire(drained);
+  if (drained >= tell_at_) tell_of_outputs();
   if (copy_.suspects(detector_, group_.awaited_seat(), drained, group_.covers()) ||
       drained >= std::min(outbid_at_, deaf_at_)) {
     return claim();
@@ -892,7 +915,7 @@ Instant Primary::deadline() const {
                                                   : std::min({scan_at(), regroup_at(), depart_at_});
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
                    succession_.deadline(), postpone_at_, outbid_at_, deaf_at_, clients_.deadline(),
-                   receipts_.deadline(), usher_.deadline(), press_at_,
+                   receipts_.deadline(), usher_.deadline(), press_at_, tell_at_,
                    may_scan_ahead() ? scan_at() : kNever});
 }
 

@@ -81,6 +81,7 @@ class Primary {
   Turn check_secure();
   void renew_lease();
   void press_for_lease(Instant now);
+  void tell_of_outputs();
   [[nodiscard]] std::uint8_t disks_needed() const;
   void confirm_writes();
   void repeat_frames(Instant now);
@@ -151,6 +152,8 @@ class Primary {
   /// The newest that has given it a lease, and when it next asks again for the held one's.
   Cycle leased_ = inherited_;
   Instant press_at_ = kNever;
+  /// When it tells its first standby of the held scan's outputs. See devices/output_times.hpp.
+  Instant tell_at_ = kNever;
   Notifier notifier_{copy_.context, copy_.image, copy_.agreed};
   RollCall roll_call_{copy_};
   Receipts receipts_{copy_, group_};
