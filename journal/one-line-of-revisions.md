@@ -24,6 +24,23 @@ None of the first four was built.
 4. Between two lines the later time decides, for hosts and for commands. A host gives the head of its revision with its holdings for that.
 5. A revision that lowers the level counts only for its holds. A mark that old commands would carry over was considered, in a map that they copy unread. Reading back through the archive needs no such trick, and costs nothing once the plant has committed.
 
+## A wrong calendar
+
+A desk whose calendar was a year ahead made an old line the later one. Nothing but clocks and counts can order two lines.
+
+| Option | Result |
+|---|---|
+| Prefer the line that etcd has | Not built. An old etcd and one old server would halt the starts of a sound plant |
+| Prefer the line with more hosts | Not built. After a rebuild on three servers of seven, the other four would bring the old plant back, with all calendars right |
+| Go by the time at which a host stored the revision | Not built. New servers often have no time source yet |
+| Go by the dates, unless another clock refutes the later one, and then by the hosts | Built. With right calendars nothing changes |
+
+A date is refuted if its own host stored the revision before the rival was recorded, or if it is over an hour ahead of the rival's host. Holdings have the keys `stored_at` and `calendar` for that.
+
+## Fields of the earlier release
+
+Such a field follows a revision that the hosts pass over. So a host records what they run once more, and the field comes back. The first attempt recorded that as a repeat, like a hold. The field took it for a step back, and stayed. It is now recorded as a deploy, and its key `passed_over` keeps the alarm up until an operator has deployed.
+
 ## What went wrong on the way
 
 - The check for healing after a move first compared amendments with the seats as planned. The recorded step had another `seated_in`, so none matched, and the tester's script still lost its write. It now goes by the recorded placements.

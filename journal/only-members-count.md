@@ -22,7 +22,7 @@ A plant of up to three hosts did not make that request, so each command there co
 | Option | Result |
 |---|---|
 | Store the shutdown, so that a host which boots later stays off | Not built. Booting the servers is how a plant is started, and a server that boots late looks the same. The hosts that took the order are gone by then, and a UPS has no access to etcd |
-| Hold each controller that the absent hosts could start | Not built. A repeated shutdown would record a revision for every controller, and nothing would run after the next boot |
+| Hold each controller that the absent hosts could start | Built later, with one revision for all, and only if this command has stopped a host. Otherwise a repeated shutdown would hold every controller |
 | Exit with 1 for each refused connection to another machine | Not built. One stopped service would fail every shutdown |
 | Ask what the silent hosts can do | Built. A host that is up behind a firewall is handed controllers, and the others say so. A minority starts nothing. A majority is waited for, and then named |
 

@@ -130,7 +130,7 @@ class HostBackend final : public Backend {
     for (const auto& [name, cause] : snapshot.paths.alarms) report.alarms.push_back(cause);
     if (snapshot.sends_fail) report.alarms.emplace_back("some of its datagrams cannot be sent");
     if (snapshot.overflowing) report.alarms.emplace_back("datagrams overflow its receive buffers");
-    if (const std::string trouble = installer_ ? installer_->trouble() : ""; !trouble.empty()) {
+    if (const std::string trouble = installer_ ? installer_->alarm() : ""; !trouble.empty()) {
       report.alarms.push_back("it cannot follow the revisions: " + trouble);
     }
     if (installer_ != nullptr) add_program_alarms(*installer_, report);

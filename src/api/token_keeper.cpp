@@ -8,6 +8,7 @@
 #include "api/turn.hpp"
 #include "base/error.hpp"
 #include "client/credentials.hpp"
+#include "client/laggards.hpp"
 #include "client/limits.hpp"
 #include "client/status.hpp"
 #include "deploy/archive/revocations.hpp"
@@ -43,6 +44,9 @@ struct TokenKeeper::Memory {
     list = std::move(stored.entries);
     own.blank = stored.blank;
     own.keepers = std::move(stored.keepers);
+    own.registrars = std::move(stored.registrars);
+    own.earlier = std::move(stored.earlier);
+    own.in_step = std::move(stored.in_step);
     own.summary = client::summary_of(list);
     // Its notes may lack those, as after an upgrade.
     file_is_behind =
@@ -109,7 +113,12 @@ struct TokenKeeper::Memory {
     if (!needs_saving()) return;
     file_is_behind = false;
     const std::uint64_t written = version;
-    const TokenNews news{.entries = list, .blank = own.blank, .keepers = own.keepers};
+    const TokenNews news{.entries = list,
+                         .blank = own.blank,
+                         .keepers = own.keepers,
+                         .registrars = own.registrars,
+                         .earlier = own.earlier,
+                         .in_step = own.in_step};
     const plant::Plant place = place_of_notes;
     lock.unlock();
     const auto fails = [](const auto& write) {
@@ -178,6 +187,8 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
     own.informed = false;
     memory_->behind_since = now();
   }
+  if (own.registrars != registrars_.names) memory_->file_is_behind = true;
+  client::change_registrars(own, registrars_.names);
   const auto has_left = [&](const std::string& name) {
     return std::ranges::count(plant.hosts, name, &plant::Host::name) == 0;
   };
@@ -239,6 +250,8 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
   lock.unlock();
   std::set<std::uint32_t> others(registrars_.hosts.begin(), registrars_.hosts.end());
   for (const std::uint32_t each : client::Registrars(plant_, own.former).hosts) others.insert(each);
+  for (const std::string& name : client::laggards_of(own, plant_))
+    others.insert(plant_.host_index(name));
   others.erase(host_);
   const auto with_own = [&](client::TokenRound round) {
     round.answers[host_] = own;
@@ -272,6 +285,9 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
   const client::TokenRound all = with_own(round);
+  client::follow_registrars(memory.own, all, plant_);
+  if (memory.own.earlier != own.earlier || memory.own.in_step != own.in_step)
+    memory.file_is_behind = true;
   if (catches_up && all.is_conclusive(plant_, registrars_)) memory.count_as_complete();
   if (shows_revocations(all))
     memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
@@ -343,7 +359,6 @@ client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
     lock.lock();
   }
   TokenNews own = memory_->own;
-  own.registrars = memory_->registrars;
   if (news->summary != own.summary) own.entries = memory_->list;
   return {.result = client::Result::done, .values = {encode(own)}};
 }

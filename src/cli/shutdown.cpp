@@ -8,6 +8,7 @@
 
 #include "cli/survey.hpp"
 #include "deploy/plan/silent_hosts.hpp"
+#include "deploy/rollout/hold.hpp"
 #include "plant/placement/exposure.hpp"
 #include "replica/state/members.hpp"
 
@@ -76,6 +77,8 @@ class Shutdown {
   /// Returns whether all have ended in order, and no other can be running a machine.
   bool run() {
     stop_all();
+    // With no host up there was nothing to shut down, and the next boot is the plant's start.
+    if (!ended_.empty()) hold_for_late_hosts();
     const std::map<std::uint32_t, std::string> doubts = doubts_of_unasked();
     for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
       const std::string& name = plant_.hosts[host].name;
@@ -141,16 +144,32 @@ class Shutdown {
       const Instant now = Instant::clock::now();
       const bool awaits_exit =
           std::ranges::any_of(ended_, [&](auto host) { return answers(host); });
-      const bool awaits_boot = !ended_.empty() && !possible_starters().empty();
+      const bool awaits_boot = !ended_.empty() && !startable().empty();
       if (!(awaits_exit && now < exited_by) && !(awaits_boot && now < booted_by)) return;
       std::this_thread::sleep_for(100ms);
     }
   }
 
-  /// Of the hosts that have never answered, those that would start a controller by themselves if
-  /// they are only booting. By host, one such controller.
-  [[nodiscard]] std::map<std::uint32_t, std::string> possible_starters() const {
-    std::map<std::uint32_t, std::string> starters;
+  /// A host that boots cannot tell a shutdown that it has missed from one that is over. So what
+  /// such hosts could start begins stopped, whenever they come.
+  void hold_for_late_hosts() {
+    std::set<std::string> names;
+    for (const std::uint32_t index : startable()) names.insert(plant_.controllers[index].name);
+    if (names.empty()) return;
+    try {
+      deploy::record_holds(deploy::read_own(plant_file, plant::every_controller), names);
+    } catch (const std::runtime_error& error) {
+      return complain(
+          fmt::format("no revision could keep {} stopped: {}", *names.begin(), error.what()));
+    }
+    for (const std::string& name : names)
+      fmt::print("{} comes back stopped, since most of its hosts have missed this\n", name);
+  }
+
+  /// The controllers that the hosts which have never answered would start, if they are only
+  /// booting.
+  [[nodiscard]] std::vector<std::uint32_t> startable() const {
+    std::vector<std::uint32_t> found;
     for (const std::uint32_t index : plant_.all_controllers()) {
       const plant::Controller& controller = plant_.controllers[index];
       const client::ControllerStatus& seen = before_.controllers[index];
@@ -172,11 +191,9 @@ class Shutdown {
               : !are_most_of(all) && !are_most_of(all & ~controller.uncounted_seats) &&
                     !are_most_of(all & ~controller.closed_seats))
         continue;
-      for (const std::uint32_t host : controller.seats) {
-        if (!asked_.contains(host)) starters.try_emplace(host, controller.name);
-      }
+      found.push_back(index);
     }
-    return starters;
+    return found;
   }
 
   /// A refused connection alone does not show that a host is off, or that it stays so.
@@ -193,10 +210,15 @@ class Shutdown {
     }
     for (const std::uint32_t host : deploy::seen_running(plant_, others))
       doubts[host] = "it runs, but a firewall turns calls away";
-    for (const auto& [host, controller] : possible_starters()) {
-      doubts.try_emplace(host, fmt::format("if it is only booting, it may yet start {}. Switch it "
-                                           "off, or repeat this once it is up",
-                                           controller));
+    for (const std::uint32_t index : startable()) {
+      const plant::Controller& controller = plant_.controllers[index];
+      for (const std::uint32_t host : controller.seats) {
+        if (asked_.contains(host)) continue;
+        doubts.try_emplace(host,
+                           fmt::format("if it is only booting, it may yet start {}. Switch it "
+                                       "off, or repeat this once it is up",
+                                       controller.name));
+      }
     }
     return doubts;
   }

@@ -9,6 +9,7 @@
 #include "cli/survey.hpp"
 #include "cli/table.hpp"
 #include "client/credentials.hpp"
+#include "client/laggards.hpp"
 #include "client/limits.hpp"
 #include "client/token_round.hpp"
 #include "deploy/archive/revocations.hpp"
@@ -99,6 +100,16 @@ class Register {
           error.what()));
     }
     return spread(entries, as_complete);
+  }
+
+  void require_no_laggards() const {
+    const std::set<std::string> laggards = laggards_after(round_, plant_);
+    if (laggards.empty()) return;
+    throw std::runtime_error(fmt::format(
+        "the hosts that answered have the revocation. But {} may have missed a change of the "
+        "plant's hosts, and may still take the token. Repeat this when they are back, or remove "
+        "them from the plant",
+        fmt::join(laggards, ", ")));
   }
 
   void require_most() const {
@@ -269,6 +280,7 @@ void revoke(const plant::Plant& plant) {
         holder, hosts.failures()));
   }
   void_unused_signatures(plant, hosts, held_in(hosts.list));
+  hosts.require_no_laggards();
 }
 
 void list(const plant::Plant& plant) {
@@ -306,6 +318,7 @@ void trust(const plant::Plant& plant) {
                              hosts.failures());
   }
   void_unused_signatures(plant, hosts, voided);
+  hosts.require_no_laggards();
   fmt::print("Every named token is revoked, and the hosts take new ones\n");
   for (const auto& [digest, each] : voided) {
     if (entry.contains(digest)) continue;

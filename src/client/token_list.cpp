@@ -235,7 +235,8 @@ std::string encode(const TokenNews& news) {
   return Json{
       {"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
       {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
-      {"former", news.former},   {"informed", news.informed},   {"registrars", news.registrars}}
+      {"former", news.former},   {"informed", news.informed},   {"registrars", news.registrars},
+      {"earlier", news.earlier}, {"in_step", news.in_step}}
       .dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -249,7 +250,9 @@ std::optional<TokenNews> decode_token_news(std::string_view text) {
                    .blank = json.value("blank", false),
                    .keepers = json.value("keepers", std::set<std::string>()),
                    .former = json.value("former", std::set<std::string>()),
-                   .registrars = json.value("registrars", std::set<std::string>())};
+                   .registrars = json.value("registrars", std::set<std::string>()),
+                   .earlier = json.value("earlier", std::set<std::set<std::string>>()),
+                   .in_step = json.value("in_step", std::set<std::string>())};
     for (const auto& [digest, each] : json.at("tokens").items()) {
       TokenEntry& entry = news.entries[digest];
       entry.grant = {each.at("holder"), each.at("writes"), each.at("operates"), each.at("deploys")};

@@ -108,6 +108,10 @@ struct TokenNews {
   std::set<std::string> former;
   /// From a host: the registrars of its revision. Release 0.8.0 gives none.
   std::set<std::string> registrars;
+  /// From a host: see laggards.hpp. Other registrars, by which enough hosts may still go.
+  std::set<std::set<std::string>> earlier;
+  /// With those: the hosts that are known to go by `registrars`.
+  std::set<std::string> in_step;
 };
 
 std::string encode(const TokenNews& news);

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "client/token_round.hpp"
+#include "client/laggards.hpp"
 #include "plant/scratch.hpp"
 
 namespace vplc::client {
@@ -96,6 +96,36 @@ TEST(Registrars, ThoseThatAnAnswerGoesByMustSufficeToo) {
   EXPECT_FALSE(round.is_conclusive_for_all(plant, own));
   round.answers[0] = round.answers[1];
   EXPECT_TRUE(round.is_conclusive_for_all(plant, own));
+}
+
+TEST(Registrars, EarlierOnesAreWaitedForUntilTooFewOfThemCanBeBehind) {
+  plant::Plant plant;
+  for (const char* name : {"a", "b", "c", "d", "e"}) plant.hosts.push_back({.name = name});
+  const std::set<std::string> before{"a", "b", "c"};
+  const std::set<std::string> pair{"b", "c"};
+  const TokenNews newcomer{.saved = true, .registrars = Registrars(plant).names};
+  TokenNews a{.saved = true, .registrars = before};
+  change_registrars(a, newcomer.registrars);
+  TokenNews d = newcomer;
+  follow_registrars(d, {.answers = {{0, decode_token_news(encode(a)).value()}}}, plant);
+  TokenRound round{.answers = {{3, d}, {4, newcomer}}};
+  EXPECT_EQ(laggards_after(round, plant), pair) << "a need not be there to tell";
+  round.answers[1] = {.saved = true, .registrars = before};
+  EXPECT_TRUE(laggards_after(round, plant).empty()) << "b has the revocation";
+  follow_registrars(d, round, plant);
+  EXPECT_EQ(laggards_of(d, plant), pair) << "but it is still behind";
+  follow_registrars(d, {.answers = {{1, newcomer}}}, plant);
+  EXPECT_TRUE(laggards_after({.answers = {{0, a}, {3, d}}}, plant).empty());
+}
+
+TEST(Registrars, HostsThatHaveLeftAreNotWaitedForByThemselves) {
+  plant::Plant plant;
+  for (const char* name : {"a", "d", "e"}) plant.hosts.push_back({.name = name});
+  TokenNews d{.registrars = {"a", "b", "c"}};
+  change_registrars(d, Registrars(plant).names);
+  EXPECT_EQ(laggards_of(d, plant), std::set<std::string>{"a"});
+  d.in_step.insert("a");
+  EXPECT_TRUE(laggards_of(d, plant).empty());
 }
 
 }  // namespace

@@ -194,6 +194,24 @@ TEST(Recovery, AHostOfALineThatThePlantHasLeftIsNeitherBuiltOnNorAhead) {
   EXPECT_FALSE(is_later(old, old));
 }
 
+TEST(Recovery, ADateThatAnotherClockRefutesGivesWayToMostHosts) {
+  const Revision ahead{.number = 2, .id = "old", .time = "2031-01-01T00:00:00Z"};
+  const Revision anew{.number = 1, .id = "new", .time = "2030-06-01T00:00:00Z"};
+  const auto is_ahead_first = [&](const char* stored_at, std::size_t hosts, int year = 2032) {
+    const Duration now = std::chrono::years(year - 1970);
+    const Contender one{ahead, stored_at, std::chrono::years(70), hosts};
+    const Contender other{anew, anew.time, now, 3};
+    EXPECT_NE(prevails(one, other), prevails(other, one));
+    return prevails(one, other);
+  };
+  EXPECT_FALSE(is_ahead_first("2030-01-01T00:00:00Z", 1));
+  EXPECT_FALSE(is_ahead_first("2031-01-01T00:00:00Z", 1, 2030)) << "its host's clock is ahead too";
+  EXPECT_TRUE(is_ahead_first("2030-07-01T00:00:00Z", 1)) << "all clocks have it later";
+  EXPECT_TRUE(is_ahead_first("1970-01-01T00:00:00Z", 4)) << "the host's clock may be the wrong one";
+  const Revision next = after(ahead, ahead, 0);
+  EXPECT_TRUE(prevails({.head = next, .hosts = 1}, {.head = ahead, .hosts = 9}));
+}
+
 TEST(Recovery, AHostTakesNoRevisionThatHasForgottenWhatItsOwnKnows) {
   const Machine machine(3);
   const Revision& plain = machine.line.front();

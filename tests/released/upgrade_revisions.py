@@ -3,7 +3,7 @@
 import shutil
 
 from plant_case import VPLC
-from two_releases import with_release
+from two_releases import RELEASED, with_release
 from upgrade_cases import HOSTS, LineCase
 from with_etcd import WithEtcd
 
@@ -65,6 +65,32 @@ class OldCommands(CommittedCase):
         self.expect_rules("0.9")
         self.run_vplc("deploy", self.plant, "--rollback")
         self.expect(starts=3, edition=2)
+
+    def test_an_old_field_comes_back_from_their_revision(self):
+        self.mislead_an_old_field(then=lambda: None)
+
+    def test_so_it_does_after_a_stop_of_this_release(self):
+        self.mislead_an_old_field(
+            then=lambda: self.run_vplc("stop", self.plant, "line", statuses=(1, 3)))
+
+    def mislead_an_old_field(self, then):
+        self.end(*HOSTS, "field")
+        described = self.plant.read_text()
+        self.rewrite_plant(described.replace("9:4200", "9:4300"))
+        with with_release():
+            self.deploy_stopped()
+        self.rewrite_plant(described)
+        self.launch(RELEASED, "field", "field")
+        then()
+        for host in HOSTS:
+            self.launch(VPLC, host)
+        self.wait_for_hosts()
+        self.wait_for(lambda: self.try_vplc("start", self.plant, "line").returncode == 0,
+                      "the start")
+        self.expect(starts=3, edition=2)
+        self.assertNotIn("silent_couplers", self.status_of("line"))
+        for host in HOSTS:
+            self.wait_for(lambda: "only its stops count" in str(self.status()["hosts"][host]), host)
 
     def test_a_pull_neither_takes_their_edit_nor_takes_it_away(self):
         self.deploy(3)

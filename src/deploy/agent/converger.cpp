@@ -3,6 +3,7 @@
 #include "client/client.hpp"
 #include "deploy/agent/full_disk.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/rollout/repeat.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -45,21 +46,35 @@ void change_all(const Installer& installer) {
   }
 }
 
+/// The hosts take turns, since each try asks all of them.
+void undo_lowering_in_turn(const Installer& installer, std::uint32_t& looks) try {
+  looks = installer.differs_from_old_fields() ? looks + 1 : 0;
+  if (looks == 0 || looks <= kLooksBetweenTries * installer.own_index() + kLooksBeforeFirstTry)
+    return;
+  looks = 0;
+  undo_lowering(installer.own());
+} catch (const std::exception&) {
+  // Another host was first, or the archive does not answer. The alarm stays.
+}
+
 }  // namespace
 
 std::jthread converge(const Installer& installer) {
-  return repeat(kLookEvery, [&installer, looks_left = kLooksBeforeFirstTry]() mutable {
-    if (installer.attended() || installer.laggards().empty()) {
-      looks_left = kLooksBeforeFirstTry;
-    } else if (looks_left-- == 0) {
-      looks_left = kLooksBetweenTries;
-      try {
-        change_all(installer);
-      } catch (const std::exception&) {
-        // The token cannot be read, or the plant has just been reshaped. The alarm stays.
-      }
-    }
-  });
+  return repeat(kLookEvery,
+                [&installer, looks_left = kLooksBeforeFirstTry, lowered_for = 0U]() mutable {
+                  undo_lowering_in_turn(installer, lowered_for);
+                  if (installer.attended() || installer.laggards().empty()) {
+                    looks_left = kLooksBeforeFirstTry;
+                  } else if (looks_left-- == 0) {
+                    looks_left = kLooksBetweenTries;
+                    try {
+                      change_all(installer);
+                    } catch (const std::exception&) {
+                      // The token cannot be read, or the plant has just been reshaped. The alarm
+                      // stays.
+                    }
+                  }
+                });
 }
 
 }  // namespace vplc::deploy

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <span>
 
-#include "deploy/revision/ancestry.hpp"
 #include "deploy/revision/base64.hpp"
+#include "os/clock.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -44,12 +44,26 @@ void ask_for_head(Runners& runners, const client::Client& client, Duration timeo
     if (!reply.done()) continue;
     Holdings holdings = decode_holdings(reply.values.at(0));
     runners.left = std::move(holdings.left);
+    runners.stored_at = std::move(holdings.stored_at);
+    runners.calendar = holdings.calendar;
     if (holdings.head) runners.head = std::move(*holdings.head);
     return;
   }
 }
 
 }  // namespace
+
+Contender Runners::contender() const {
+  return {head, stored_at, calendar.value_or(os::calendar_now()), hosts.size()};
+}
+
+Contender contender_of(const Revision& known, const client::PlantStatus& status,
+                       const std::string& stored_at) {
+  const std::size_t hosts = std::ranges::count_if(status.hosts, [&](const auto& report) {
+    return report && report->revision != 0 && is_on_line_of(known, *report);
+  });
+  return {known, stored_at, os::calendar_now(), hosts};
+}
 
 std::vector<Runners> others_than(const Revision& known, const client::Client& client,
                                  const client::PlantStatus& status, Duration timeout) {
@@ -63,16 +77,15 @@ std::optional<Runners> ahead_of(const Revision& known, const client::Client& cli
   // A machine that cannot read the archive comes here with each command.
   if (std::vector<Runners> all = grouped(known, status); known.number == 0 && all.size() == 1)
     return std::move(all.front());
-  const bool is_run = std::ranges::any_of(status.hosts, [&](const auto& report) {
-    return report && report->revision != 0 && is_on_line_of(known, *report);
-  });
+  const Contender own = contender_of(known, status);
+  const bool is_run = own.hosts > 0;
   std::optional<Runners> foremost;
   for (Runners& each : others_than(known, client, status, timeout)) {
     // What no host runs has no say against another line, however late it was recorded.
     const bool is_refused = !is_run && !each.are_behind && !each.head.time.empty() &&
                             each.head.number + known.ancestors.size() >= known.number;
-    if (!is_later(each.head, known) && !is_refused) continue;
-    if (!foremost || is_later(each.head, foremost->head)) foremost = std::move(each);
+    if (!prevails(each.contender(), own) && !is_refused) continue;
+    if (!foremost || prevails(each.contender(), foremost->contender())) foremost = std::move(each);
   }
   return foremost;
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/client.hpp"
-#include "deploy/revision/revision.hpp"
+#include "deploy/revision/ancestry.hpp"
 
 namespace vplc::deploy {
 
@@ -17,7 +17,16 @@ struct Runners {
   std::optional<std::set<std::string>> left;
   /// Each says that the plant runs another.
   bool are_behind = true;
+  /// As in Holdings.
+  std::string stored_at;
+  std::optional<Duration> calendar;
+
+  [[nodiscard]] Contender contender() const;
 };
+
+/// With the hosts that run `known` or one of its ancestors. `stored_at` may be empty.
+Contender contender_of(const Revision& known, const client::PlantStatus& status,
+                       const std::string& stored_at = {});
 
 /// Those whose revision is neither `known` nor one of its ancestors. `status` is from `client`.
 std::vector<Runners> others_than(const Revision& known, const client::Client& client,

@@ -8,6 +8,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "base/utc.hpp"
 #include "deploy/agent/choice.hpp"
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/peers.hpp"
@@ -92,6 +93,22 @@ void require_a_program(const plant::Plant& plant, const std::vector<std::uint32_
     return plant::refusal_of(plant::load_with_stand_ins(plant, {index}).front()).has_value();
   };
   if (std::ranges::all_of(seated, is_refused)) plant::load_programs(plant, seated);
+}
+
+std::string text_of_lowering(std::uint64_t number, const Archive& archive) {
+  return fmt::format(
+      "revision {} in {} was recorded by an earlier release than the plant is committed to, so "
+      "only "
+      "its stops count. Run `vplc deploy` of this release, with operate.token",
+      number, archive.place());
+}
+
+/// For Holdings::stored_at. A copy of the file can only make it later.
+std::string stored_at(const std::filesystem::path& folder, const Revision& revision) {
+  std::error_code missing;
+  const auto time = last_write_time(folder / fmt::format("{}.json", revision.number), missing);
+  return missing ? ""
+                 : format_utc_seconds(std::chrono::file_clock::to_sys(time).time_since_epoch());
 }
 
 }  // namespace
@@ -449,7 +466,8 @@ void Installer::find_out_if_behind() {
   host_->standing().hear_of(uncopied_);
   try {
     const Revision own = head();
-    const WordOfPeers word = revisions_of_peers(*plant(), host_name_, own, left_.apart_from(own));
+    const WordOfPeers word = revisions_of_peers(*plant(), host_name_, own, stored_at(folder_, own),
+                                                left_.apart_from(own));
     host_->standing().hear_of(word.highest);
     if (word.replacement != 0) host_->standing().hear_of_replacement(word.replacement);
     peer_has_left_own_ = word.has_left_own;
@@ -622,6 +640,7 @@ std::optional<Revision> Installer::fetch() {
   }
   uncopied_ = 0;
   stray_holds_.clear();
+  passes_over_ = false;
   if (newest == had) return std::nullopt;
   // Each host fetches each revision, so the usual case reads it only once.
   const bool is_judged = !compared || newest > had + 1;
@@ -684,12 +703,20 @@ std::uint64_t Installer::last_to_follow(std::uint64_t newest, std::uint64_t had)
   if (in_force == newest) return newest;
   stray_holds_ = holds_since(in_force, last);
   compared_ = false;
+  passes_over_ = true;
   if (in_force > had) return in_force;
-  throw std::runtime_error(
-      fmt::format("revision {} in {} was recorded by an earlier release than the plant is "
-                  "committed to, so only "
-                  "its stops count. Run `vplc deploy` of this release, with operate.token",
-                  newest, archive_->place()));
+  throw std::runtime_error(text_of_lowering(newest, *archive_));
+}
+
+bool Installer::differs_from_old_fields() const {
+  const std::scoped_lock lock(mutex_);
+  return passes_over_ || leaves_old_fields_behind(head_);
+}
+
+std::string Installer::alarm() const {
+  const std::scoped_lock lock(mutex_);
+  return trouble_.empty() && head_.passed_over != 0 ? text_of_lowering(head_.passed_over, *archive_)
+                                                    : trouble_;
 }
 
 void Installer::require_fit_replacement(std::uint64_t had, std::uint64_t newest) const {
@@ -1056,6 +1083,8 @@ Holdings Installer::holdings(bool is_being_prepared) const {
   holdings.left = left_.apart_from(own);
   own.ancestors.erase(own.ancestors.begin(),
                       own.ancestors.end() - std::min(std::ssize(own.ancestors), kAncestorsTold));
+  holdings.calendar = os::calendar_now();
+  holdings.stored_at = stored_at(folder_, own);
   holdings.head = std::move(own);
   holdings.probes = archive_->probes();
   holdings.unseated = host_->unseated();

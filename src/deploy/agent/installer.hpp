@@ -149,6 +149,13 @@ class Installer {
   [[nodiscard]] Stamp stamp() const;
   /// Why the last look at the archive failed. Empty if it did not.
   [[nodiscard]] std::string trouble() const;
+  /// The same, or else that a revision which was recorded since the last deploy does not count.
+  [[nodiscard]] std::string alarm() const;
+  /// A field of an earlier release would follow a revision that this host has passed over. See
+  /// archive/in_force.hpp.
+  [[nodiscard]] bool differs_from_old_fields() const;
+  /// Its place in the description.
+  [[nodiscard]] std::uint32_t own_index() const { return plant()->host_index(host_name_); }
 
  private:
   /// As it was before this host left it.
@@ -301,6 +308,7 @@ class Installer {
   /// The host's copies have been compared with the archive, since that last failed.
   std::atomic<bool> compared_ = false;
   std::atomic<bool> archive_is_behind_ = false;
+  std::atomic<bool> passes_over_ = false;
   /// See WordOfPeers.
   std::atomic<bool> peer_has_left_own_ = false;
   std::map<std::uint32_t, std::uint64_t> first_stops_;

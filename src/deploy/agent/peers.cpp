@@ -38,11 +38,14 @@ plant::Plant peers_of(const plant::Plant& plant, const std::string& host_name) {
 }
 
 WordOfPeers revisions_of_peers(const plant::Plant& plant, const std::string& host_name,
-                               const Revision& own, const std::set<std::string>& left) {
+                               const Revision& own, const std::string& stored_at,
+                               const std::set<std::string>& left) {
   const plant::Plant peers = peers_of(plant, host_name);
   const client::Client client(peers, plant::Access::read_only);
   const client::PlantStatus status = client.status();
   const std::vector<std::string> line = ancestors_after(own);
+  Contender ours = contender_of(own, status, stored_at);
+  ++ours.hosts;  // This host is not among its peers.
   WordOfPeers word{.answered = !status.refusals.empty()};
   auto answers = std::ranges::count_if(status.hosts, &std::optional<client::HostReport>::has_value);
   for (const Runners& each : others_than(own, client, status, client::kSilenceTimeout)) {
@@ -54,7 +57,7 @@ WordOfPeers revisions_of_peers(const plant::Plant& plant, const std::string& hos
     if (std::ranges::find_first_of(line, *each.left) != line.end())
       word.replacement = theirs.number;
     if (own.number > 0 && each.left->contains(identity_of(own))) word.has_left_own = true;
-    if (left.contains(each.identity) || !is_later(theirs, own)) continue;
+    if (left.contains(each.identity) || !prevails(each.contender(), ours)) continue;
     word.highest = std::max(word.highest, theirs.number);
     // The hosts of a plant that was rebuilt have left no line.
     if (theirs.number <= own.number) word.replacement = theirs.number;

@@ -18,8 +18,10 @@ struct WordOfPeers {
   bool has_left_own = false;
 };
 
-/// `own` is this host's revision. A peer that runs one of those that it has `left` does not count.
+/// `own` is this host's revision, and `stored_at` as in Holdings. A peer that runs one of those
+/// that it has `left` does not count.
 WordOfPeers revisions_of_peers(const plant::Plant& plant, const std::string& host_name,
-                               const Revision& own, const std::set<std::string>& left);
+                               const Revision& own, const std::string& stored_at,
+                               const std::set<std::string>& left);
 
 }  // namespace vplc::deploy

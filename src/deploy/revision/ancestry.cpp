@@ -1,12 +1,14 @@
 #include "deploy/revision/ancestry.hpp"
 
 #include "base/digest.hpp"
+#include "base/utc.hpp"
 
 namespace vplc::deploy {
 namespace {
 
 constexpr std::size_t kMostAncestors = 1000;
 constexpr std::size_t kDigits = 8;
+constexpr Duration kHarmlessSkew = std::chrono::hours(1);
 
 /// The number of the last that a deploy recorded, up to that one.
 std::uint64_t last_deployed(const Revision& revision) {
@@ -25,6 +27,17 @@ std::optional<bool> descends(const Revision& later, const Revision& earlier) {
   return identity.empty() ? std::nullopt : std::optional(identity == identity_of(earlier));
 }
 
+/// Whether `one` came after `other`. Nothing if only their dates can tell.
+std::optional<bool> is_later_by_number(const Revision& one, const Revision& other) {
+  if (one.number == 0 || other.number == 0 || one.time.empty() || other.time.empty())
+    return one.number > other.number;
+  if (repeats_an_ancestor(one, other)) return false;
+  if (repeats_an_ancestor(other, one)) return true;
+  const bool is_higher = one.number > other.number;
+  if ((is_higher ? descends(one, other) : descends(other, one)) == true) return is_higher;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string identity_of(const Revision& revision) {
@@ -37,6 +50,7 @@ Revision head_only(const Revision& revision) {
           .time = revision.time,
           .level = revision.level,
           .repeats = revision.repeats,
+          .passed_over = revision.passed_over,
           .ancestors = revision.ancestors};
 }
 
@@ -70,13 +84,18 @@ bool supersedes(const Revision& archived, const Revision& own) {
 }
 
 bool is_later(const Revision& one, const Revision& other) {
-  if (one.number == 0 || other.number == 0 || one.time.empty() || other.time.empty())
-    return one.number > other.number;
-  if (repeats_an_ancestor(one, other)) return false;
-  if (repeats_an_ancestor(other, one)) return true;
-  const bool is_higher = one.number > other.number;
-  if ((is_higher ? descends(one, other) : descends(other, one)) == true) return is_higher;
-  return std::tie(one.time, one.number) > std::tie(other.time, other.number);
+  return is_later_by_number(one, other)
+      .value_or(std::tie(one.time, one.number) > std::tie(other.time, other.number));
+}
+
+bool prevails(const Contender& one, const Contender& other) {
+  const bool is_dated_later = is_later(one.head, other.head);
+  if (is_later_by_number(one.head, other.head).has_value()) return is_dated_later;
+  const Contender& later = is_dated_later ? one : other;
+  const Contender& earlier = is_dated_later ? other : one;
+  const bool clocks_agree = (later.stored_at.empty() || later.stored_at >= earlier.head.time) &&
+                            later.head.time <= format_utc_seconds(earlier.calendar + kHarmlessSkew);
+  return clocks_agree || one.hosts == other.hosts ? is_dated_later : one.hosts > other.hosts;
 }
 
 bool lowers_the_level(const Revision& later, const Revision& earlier) {

@@ -29,6 +29,22 @@ bool supersedes(const Revision& archived, const Revision& own);
 /// between two lines the clocks do.
 bool is_later(const Revision& one, const Revision& other);
 
+/// A revision, and what speaks for it besides its date.
+struct Contender {
+  const Revision& head;
+  /// As in Holdings.
+  std::string stored_at;
+  /// The present, by the calendar of a machine that has it.
+  Duration calendar{};
+  /// Those that run it.
+  std::size_t hosts = 0;
+};
+
+/// As `is_later`. But the later date counts for nothing if another clock refutes it: its own host
+/// had the revision before the rival was recorded, or it lies in the rival's future. Then the line
+/// with more hosts wins.
+bool prevails(const Contender& one, const Contender& other);
+
 /// Whether `later` goes on from `earlier` at a lower level. Only a command of an earlier release
 /// does that, and it also leaves out all else that it does not know.
 bool lowers_the_level(const Revision& later, const Revision& earlier);

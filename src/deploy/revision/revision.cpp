@@ -151,6 +151,7 @@ Json head_of(const Revision& revision, int format) {
   for (const auto& [name, io] : revision.former_maps) head["former_maps"][name] = json_of(io);
   if (!revision.id.empty()) head["id"] = revision.id;
   if (revision.repeats != 0) head["repeats"] = revision.repeats;
+  if (revision.passed_over != 0) head["passed_over"] = revision.passed_over;
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
   if (revision.rebuilt_in != 0) head["rebuilt_in"] = revision.rebuilt_in;
   for (const auto& [id, left] : revision.remains)
@@ -205,6 +206,7 @@ void read_head(const Json& json, Revision& revision) {
     revision.former_maps[name] = io_map_of(io);
   revision.id = json.value("id", "");
   revision.repeats = json.value("repeats", std::uint64_t{0});
+  revision.passed_over = json.value("passed_over", std::uint64_t{0});
   revision.origin = json.value("origin", "");
   revision.seats_unchecked = json.value("seats_unchecked", false);
   revision.rebuilt_in = json.value("rebuilt_in", std::uint64_t{0});
@@ -624,6 +626,8 @@ std::string encode(const Revision& revision) {
 std::string encode(const Holdings& holdings) {
   Json json = holdings;
   if (holdings.head) json["head"] = *holdings.head;
+  json["stored_at"] = holdings.stored_at;
+  if (holdings.calendar) json["calendar"] = holdings.calendar->count();
   return json.dump();
 }
 
@@ -651,6 +655,9 @@ Holdings decode_holdings(std::string_view text) {
     const Json json = Json::parse(text);
     auto holdings = json.get<Holdings>();
     if (json.contains("head")) holdings.head = json["head"].get<Revision>();
+    holdings.stored_at = json.value("stored_at", "");
+    if (json.contains("calendar"))
+      holdings.calendar = Duration(json["calendar"].get<Duration::rep>());
     return holdings;
   });
 }

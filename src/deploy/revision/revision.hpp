@@ -107,6 +107,9 @@ struct Revision {
   bool is_undo = false;
   /// 0 unless `vplc stop` recorded it. Then it is the last before it that a deploy recorded.
   std::uint64_t repeats = 0;
+  /// Unless 0, the hosts have passed over that revision, which an earlier release recorded since
+  /// the last `vplc deploy`. See archive/in_force.hpp.
+  std::uint64_t passed_over = 0;
   /// Its seats were worked out with no knowledge of those that the hosts had before.
   bool seats_unchecked = false;
   /// The last revision that went on with the line but worked out all seats afresh, as a rebuild
@@ -179,6 +182,10 @@ struct Holdings {
   std::uint64_t revision = 0;
   /// Its `head_only`, with the last few ancestors. Release 0.8.0 gives none.
   std::optional<Revision> head;
+  /// When it stored that revision, by its own clock. Empty if that is not known.
+  std::string stored_at;
+  /// The present by that clock. Release 0.8.0 gives none.
+  std::optional<Duration> calendar;
   /// The programs that it started from files, since no revision had them.
   Revision unrecorded;
   /// The `shape_of` each controller that has a seat there.

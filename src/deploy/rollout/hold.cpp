@@ -19,14 +19,15 @@ constexpr Duration kTimeForSeat = std::chrono::seconds(8);
 constexpr int kMostRounds = 5;
 constexpr const char* kAskANewerHost = "Give the stop at a host that has the newest revision";
 
-Revision holding(const Proposal& found, const std::string& controller) {
+Revision holding(const Proposal& found, const std::set<std::string>& controllers) {
   Revision next = repeat_of(found);
-  if (!next.controllers.contains(controller))
-    throw std::runtime_error(
-        "too few of its hosts answer, and IT MAY BE RUNNING. Repeat the stop. If they are off, "
-        "give "
-        "`vplc deploy --stopped` first");
-  next.stopped_by[controller] = found.newest.number + 1;
+  for (const std::string& controller : controllers) {
+    if (!next.controllers.contains(controller))
+      throw std::runtime_error(
+          "too few of its hosts answer, and IT MAY BE RUNNING. Repeat the stop. If they are off, "
+          "give `vplc deploy --stopped` first");
+    next.stopped_by[controller] = found.newest.number + 1;
+  }
   return next;
 }
 
@@ -105,9 +106,11 @@ client::Reply unconfirmed(const std::string& controller, const std::string& doub
           .unsaved = true};
 }
 
+}  // namespace
+
 /// It begins anew whenever another revision has got in its way.
-void record_amid_others(const OwnDescription& own, const std::string& controller,
-                        const std::string& user) {
+void record_holds(const OwnDescription& own, const std::set<std::string>& controllers,
+                  const std::string& user) {
   static std::mutex one_at_a_time;
   const std::scoped_lock lock(one_at_a_time);
   const std::unique_ptr<Archive> archive = archive_of(own.plant);
@@ -115,15 +118,13 @@ void record_amid_others(const OwnDescription& own, const std::string& controller
     const std::uint64_t newest = archive->newest();
     try {
       const Proposal found(own);
-      record_repeat(found, holding(found, controller), user);
+      record_repeat(found, holding(found, controllers), user);
       return;
     } catch (const std::runtime_error&) {
       if (archive->newest() == newest) throw;
     }
   }
 }
-
-}  // namespace
 
 client::Reply hold(const plant::Plant& plant, const std::function<OwnDescription()>& own,
                    const std::string& controller, const std::string& user) try {
@@ -142,7 +143,7 @@ client::Reply hold(const plant::Plant& plant, const std::function<OwnDescription
   const std::set<std::uint32_t> silent = order.saying({""});
   if (!order.count.are_enough(saved)) {
     try {
-      record_amid_others(own(), controller, user);
+      record_holds(own(), {controller}, user);
     } catch (const std::runtime_error& error) {
       if (silent.size() == order.asked()) throw;
       return unconfirmed(controller,

@@ -24,6 +24,10 @@ inline constexpr const char* kCopyRuns = "running";
 client::Reply hold(const plant::Plant& plant, const std::function<OwnDescription()>& own,
                    const std::string& controller, const std::string& user);
 
+/// Records a revision that holds them all. Throws std::runtime_error.
+void record_holds(const OwnDescription& own, const std::set<std::string>& controllers,
+                  const std::string& user = {});
+
 /// Follows up a stop that found no running copy, until that or a hold has an outcome.
 client::Reply hold_or_stop(client::Reply failure, const std::function<client::Reply()>& hold,
                            const std::function<client::Reply()>& stop);

@@ -13,4 +13,8 @@ Revision repeat_of(const Proposal& found);
 std::uint64_t record_repeat(const Proposal& found, const Revision& next,
                             const std::string& user = {});
 
+/// If the hosts have passed over a revision, records what they run, as a deploy would. So a
+/// field of an earlier release, which follows any revision, comes back to them.
+void undo_lowering(const OwnDescription& own);
+
 }  // namespace vplc::deploy

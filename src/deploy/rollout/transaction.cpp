@@ -173,6 +173,7 @@ class Transaction {
     if (changes_) running.rollback_goal = proposal_.rollback_goal;
     // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
     const bool needs_revision = proposal_.runs_unrecorded() || proposal_.is_lowered ||
+                                proposal_.newest.passed_over != 0 ||
                                 (!options_.rollback && base_lacks_code_);
     if (needs_revision && !running.controllers.empty()) {
       record(running);
@@ -227,6 +228,7 @@ class Transaction {
     const Revision& last = last_recorded_.number > 0 ? last_recorded_ : proposal_.running;
     note_new_seats(last.placements, rollout_.holdings().empty() ? 0 : newest().number + 1,
                    revision.placements);
+    revision.passed_over = 0;
     last_recorded_ = record_after(newest(), std::move(revision), archive_);
     outcome_.revision = last_recorded_.number;
   }

@@ -6,6 +6,7 @@ import signal
 
 from known_bug import known_bug
 from access.test_access import HOSTS, TokenCase
+from plant_case import own_network
 
 
 class ListCase(TokenCase):
@@ -233,3 +234,27 @@ class ReplacedHostTest(ListCase):
         later = self.issue("bert")
         for host in ("host1", "host2"):
             self.wait_for_answer(host, later, 200)
+
+
+class GrowthTest(ListCase):
+    def test_a_revocation_waits_for_most_of_the_old_hosts_until_they_have_the_growth(self):
+        self.run_vplc("deploy", self.plant)
+        token = self.issue("anna")
+        self.issue("bert")
+        for host in HOSTS[1:]:
+            self.signal_host(host, signal.SIGSTOP)
+        newcomers = [f"host{number}" for number in range(4, 8)]
+        self.rewrite_plant(self.plant.read_text() + "".join(
+            f'[[host]]\nname = "{name}"\naddress = "{own_network(self.folder)}{name[-1]}:4100"\n'
+            for name in newcomers))
+        self.try_vplc("deploy", self.plant)
+        self.bring_back(*newcomers)
+        self.wait_for(lambda: "host2, host3 may have missed" in self.revoke("anna", (1,)).stderr,
+                      "the newcomers to catch up")
+        for host in HOSTS[1:]:
+            self.signal_host(host, signal.SIGCONT)
+        self.wait_for(lambda: self.revoke("anna", (0, 1)).returncode == 0, "the revocation")
+        self.refuses("host2", token)
+        self.wait_for(lambda: '"earlier":[]' in self.list_of("host1"), "the old hosts to follow")
+        self.kill("host2", "host3")
+        self.revoke("bert")

@@ -38,6 +38,18 @@ class ShutdownTest(AlarmCase):
         self.assertIn("b may still be running: if it is only booting, it may yet start steady",
                       done.stderr)
 
+    def test_hosts_that_boot_after_it_start_no_machine(self):
+        self.run_vplc("deploy", self.plant)
+        first = self.boot_only_a()
+        done = self.run_vplc("shutdown", self.plant, statuses=(1,))
+        self.assertIn("steady comes back stopped", done.stdout)
+        first.wait(PATIENCE_SECONDS)
+        for host in "bca":
+            self.start("host", self.plant, host)
+        self.wait_for_state("stopped")
+        self.run_vplc("start", self.plant, "steady")
+        self.wait_until_whole()
+
     def test_it_waits_for_such_hosts(self):
         first = self.boot_only_a()
         command = self.enterContext(Process([VPLC, "shutdown", self.plant], text=True,
