@@ -27,7 +27,7 @@ That build has the first fixes of members, revisions, values and motion. The nex
 | 20967f06 | 1.60, 1.62, 1.13 | 0 | 126 | 39.2 |
 
 The median overhead is 1.03 times that of 0.8.0, which is within its range.
-**The gap at 100 ms got worse in all three runs, from at most 1.07 periods to at most 1.16.** It is not traced. The likely cause is that a lane which has seen a late answer holds records for up to 15% of a period.
+**The gap at 100 ms got worse in all three runs, from at most 1.07 periods to at most 1.16.** [Held records](bugs/held-record-delays-the-outputs.md) were the cause.
 
 ## Checks that failed
 

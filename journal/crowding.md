@@ -38,3 +38,35 @@ In 30 runs of an outage, a death, a return, a cut and a start, the last trip cam
 - Primaries move back to a host that has returned over about 20 periods more.
 - A stall alone does not count as crowding. Holding records back at 2 ms would bring them close to the suspicion. So storms that are made of stalls are as they were.
 - Knocks, the history and the API's connections are not charged.
+
+## Repairs take turns
+
+The design above ended the storms, but a death still tripped lines for a second. We had blamed the claims. The trace showed otherwise: the ten takeovers were over in a millisecond, with 20 packets.
+What filled the queue was the repair that followed, for which no output waits. Each of 20 controllers voted a standby out, surveyed five seats and filled a copy, at about 25 packets each. A lane learns that it is crowded only from the losses, which is too late.
+
+The figures are trips in 24 simulated deaths at three times the calm packets, on 3 and on 6 hosts. Each row adds to the one above.
+
+| Design | 3 hosts | 6 hosts |
+|---|--:|--:|
+| Before | 247 | 281 |
+| Three repairs a period, and no record is ever held. Not kept | 771 | 67,226 |
+| One a period, paced fills, and only late scans wait for each other. Not kept | 0 | 2 |
+| Records are held in a crowd as before, and recruits take turns too | 0 | 3 |
+| Turns go by a lane's usual seats, and not by all | 0 | 0 |
+
+- **Holding records and acknowledgements is what ends a storm.** Without it, plants with one standby tripped for as long as we watched. So it stays, and [its harm is mended](bugs/held-record-delays-the-outputs.md).
+- With one standby, 12 deaths on six hosts gave 390 trips before, and none now.
+- The reference plant's 150 controllers at 100 ms, on 30 hosts, had 1,556 trips in six deaths. Now about one death in twelve trips a line. Those cables pass 550 packets a second, and queue 16.
+
+The rules that replace the ration of recruits:
+
+1. Each usual seat earns its lane a turn in 30 periods. A turn covers one controller's vote, search and recruit, or one move. None begins for a period after a takeover.
+2. A fill in a turn sends 16 fragments a period, or more if it would take over four periods.
+3. Errands to a peer that has not answered the last ones wait for the next datagram, whatever the budget. Most went to the dead host.
+4. Searches that last share their datagrams, a slow lane's tests of reach come in five batches instead of one, and short scans stay in their round during a claim.
+5. A controller that has lost both its standbys waits for no turn, unless the lane is crowded. Nor does one whose lane has just stalled, and it asks no trial of its learner. With turns, a death in a storm of stalls took over 300 ms to repair in 3 of 12 runs. It now does in 1 of 20, and did in 2 of 20 before.
+
+**Costs.** At 100 ms, ten controllers have their second standby after 1.2 s, where it took 0.3 s. With `standbys = 1` the last of them is degraded for that long. At 2 ms it is some tens of milliseconds.
+Starts now leave rounds whole, which showed that a primary covers too soon for a standby that is only slow. A quarter of the lane's lag is now added to that wait, so a standby's death in a slow spell costs up to an eighth of a period more.
+
+**At twice the calm packets a death still trips lines,** in 3 of 12 runs on three hosts and in all on six. On six, one survivor sends twice its frames, which alone is most of such a cable.

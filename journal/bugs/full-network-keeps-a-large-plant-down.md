@@ -1,11 +1,12 @@
 # On a network that is nearly full, a large plant's start or a rack's death never ends
 
 - **Ids.** K34, overload 2, overload 3, overload 4
-- **State.** Open for the trips in the first second after a death, and untried on hundreds of hosts. Fixed otherwise.
+- **State.** Open for cables that pass under three times the calm packets, and untried on hundreds of real hosts. Fixed otherwise.
 - **Found by** 300 hosts on 12 and on 30 virtual machines, whose network took about 30,000 packets a second from each. Release 0.7.0 has it too.
 - **How it showed.** A start was not over in a minute. A rack's death of 10 s gave 37,674 trips in 75 s.
 - **Cause.** Surveys, fills, the history and connections are each repeated when packets are lost, and nothing bounds their sum. [The entry](../three-hundred-hosts.md#on-several-machines) has the counts.
 - **Seen again** by a model tester on three and six hosts, whose cables passed three to four times the calm packets. After one outage, death or start, lines tripped without end.
 - **Fix.** Errands share datagrams, and a lane that has had a late answer [rations its work](../crowding.md). The tester's three cases now end in calm. The history and other connections are not charged. An earlier window for surveys mended only the start, and [was rejected](../three-hundred-hosts.md#the-window).
-- **Open.** The claims that one death needs are themselves a burst, which a short queue drops. In the simulator, at three times the calm packets, a death trips 0 to 30 couplers of 30 or 60.
-- **Tests.** `NarrowNetwork.*`. `KnownBugNarrowNetwork.ADeathTripsNothing` is an expected failure.
+- **Second fix.** A death still tripped lines for a second, since all its repairs came at once. They now [take turns](../crowding.md#repairs-take-turns), and at three times the calm packets a death trips nothing.
+- **Open.** At twice the calm packets a death trips lines, and on six hosts that may not end. A survivor has up to twice its frames and answers to pass, so little room is left.
+- **Tests.** `NarrowNetwork.*`. `KnownBugNarrowNetwork.ADeathTripsNothingAtTwiceTheCalmPackets` is an expected failure.

@@ -170,6 +170,7 @@ class Context {
     note_host_heard(seat, arrived);
   }
   void note_host_heard(SeatIndex seat, Instant arrived) {
+    services.outbox.note_answer(seat_channels_[seat]);
     services.paths.host_heard = arrived;
     if (has_bit(in_other_racks_, seat)) services.paths.other_rack_heard = arrived;
   }

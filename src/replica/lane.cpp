@@ -34,8 +34,12 @@ void Lane::add(Spec spec, const OnDisk& on_disk) {
   habits_.emplace_back();
   stirred_.emplace_back();
   due_.reserve(seats_.size());
-  services_->crowding.set_seats(seats_.size());
+  count_seats();
   note_turn(entry.index);
+}
+
+void Lane::count_seats() {
+  services_->crowding.set_seats(seats_.size(), std::ranges::count_if(seats_, &Seat::is_usual));
 }
 
 const Lane::Entry* Lane::find(std::uint32_t controller) const {
@@ -74,7 +78,7 @@ bool Lane::with_seat(std::uint32_t controller, auto&& action) {
 void Lane::remove(std::uint32_t controller) {
   const std::uint32_t index = find(controller)->index;
   seats_.erase(seats_.begin() + index);
-  services_->crowding.set_seats(seats_.size());
+  count_seats();
   deadlines_.erase(deadlines_.begin() + index);
   habits_.erase(habits_.begin() + index);
   stirred_.erase(stirred_.begin() + index);
@@ -85,6 +89,7 @@ void Lane::remove(std::uint32_t controller) {
 
 void Lane::move_seats(std::uint32_t controller, const std::vector<SeatPlace>& seats) {
   with_seat(controller, [&](Seat& seat) { seat.move_seats(seats); });
+  count_seats();
 }
 
 void Lane::swap_past(std::uint32_t controller, Past& past) {
@@ -279,7 +284,9 @@ void Lane::run_round(std::span<const Due> due, Instant drained) {
     const auto& [scan, since, index] = due[turns];
     if (scan && !round.has_room(*scan, now)) break;
     // Scans that have time go one by one, or each step of a takeover would wait for a whole round.
-    if (scan && turns > 0 && is_alert && since > now - shortest_period_ / 4) break;
+    // Very short ones still share their datagrams.
+    const bool has_run_long = turns > 0 && now - drained >= shortest_period_ / 200;
+    if (scan && has_run_long && is_alert && since > now - shortest_period_ / 4) break;
     (scan ? habits_[index].lines.state : habits_[index].lines.frames).fetch();
     seats_[index]->poll(drained);
     busy_until_ += scan.value_or(Duration());

@@ -137,6 +137,7 @@ class Lane {
   void expect(ByteView payload) const;
   /// By when the lane should have begun its next pass.
   [[nodiscard]] Instant expected_pass() const;
+  void count_seats();
   void note_lateness(Instant now);
   void run_due(Instant drained);
   /// Gives as many seats their turn as one round has room for, and then sends for them all.

@@ -26,6 +26,8 @@ class Seat {
   [[nodiscard]] std::optional<Duration> scan_due(Instant drained) const;
   /// When that scan was to begin, had it waited for nothing.
   [[nodiscard]] Instant planned_start() const { return copy_->due; }
+  /// It has a copy while all is well.
+  [[nodiscard]] bool is_usual() const { return context_.spec.seats[context_.spec.seat].usual; }
   [[nodiscard]] Duration period() const { return context_.timing.period; }
   void poll(Instant drained);
   /// Must follow `poll` before anything else does. Sends the record, if that was a scan.

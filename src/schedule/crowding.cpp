@@ -5,12 +5,15 @@
 namespace vplc::schedule {
 namespace {
 
-/// Each seat earns its lane one move, and one question, in so many periods.
-constexpr int kPeriodsPerMove = 30;
+/// Each usual seat earns its lane one turn, and one question, in so many periods.
+constexpr int kPeriodsPerTurn = 30;
 constexpr int kPeriodsPerQuestion = 10;
 /// A smaller lane earns as much as one with so many seats.
 constexpr std::size_t kFewestEarners = 24;
 constexpr int kPeriodsOfMemory = 30;
+/// A fill sends so many fragments in a period, or more if it would take over kPeriodsPerFill.
+constexpr int kFragmentsPerPeriod = 16;
+constexpr int kPeriodsPerFill = 4;
 
 /// Slow controllers must not take minutes to get their standbys.
 Duration paced(Duration period) {
@@ -25,20 +28,26 @@ void Crowding::note_late_answer(Duration period, Instant now) {
 
 bool Crowding::charge(Instant& spent_until, int periods, Duration period, Instant now) const {
   if (now < spent_until) return false;
-  spent_until = now + paced(period) * periods / static_cast<int>(std::max(seats_, kFewestEarners));
+  const auto earners = static_cast<int>(std::max(usual_seats_, kFewestEarners));
+  spent_until = now + paced(period) * periods / earners;
   return true;
 }
 
-bool Crowding::may_recruit(Duration period, Instant now) {
-  if (!is_on(now) || charge(moves_spent_until_, kPeriodsPerMove, period, now)) return true;
-  // Otherwise all that have had to wait would go at once when the ration ends.
-  until_ = std::max(until_, now + paced(period) * kPeriodsPerQuestion);
-  return false;
+bool Crowding::take_turn(Duration period, Instant now) {
+  return !applies() || charge(next_turn_, kPeriodsPerTurn, period, now);
 }
 
-bool Crowding::may_improve(Duration period, Instant now) {
-  if (!applies() || is_on(now)) return may_recruit(period, now);
-  return charge(moves_spent_until_, kPeriodsPerMove, period, now);
+void Crowding::note_takeover(Duration period, Instant now) {
+  if (applies()) next_turn_ = std::max(next_turn_, now + paced(period));
+}
+
+Duration Crowding::pace_fill(std::size_t index, std::size_t many, Duration period, Instant began) {
+  if (!applies()) return {};
+  const auto count = static_cast<int>(many);
+  const Duration spacing =
+      std::min(paced(period) / kFragmentsPerPeriod, paced(period) * kPeriodsPerFill / count);
+  next_turn_ = std::max(next_turn_, began + spacing * count);
+  return spacing * static_cast<int>(index);
 }
 
 bool Crowding::may_ask(int questions, Duration period, Instant now) {

@@ -69,6 +69,20 @@ void make_crowded(Scenario& plant) {
   }
 }
 
+// A standby times its frames from the record's arrival.
+TEST(BadNetwork, ANetworkThatWasCrowdedDelaysNoOutputs) {
+  Scenario plant({.controllers = 60, .standbys = 2, .couplers = 1, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.network().impair({.affects = carrying(wire::Kind::ack),
+                                .until = plant.world.now() + 200ms,
+                                .least_delay = 40ms,
+                                .most_delay = 40ms});
+  plant.run_periods(6);
+  for (std::uint32_t i = 0; i < plant.shape.controllers; ++i) plant.longest_gap(i);
+  plant.run_periods(20);
+  for (std::uint32_t i = 0; i < plant.shape.controllers; ++i) EXPECT_LT(plant.longest_gap(i), 1.05);
+}
+
 TEST(BadNetwork, TheRationHoldsUpNoLineThatNeedsAStandby) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);

@@ -14,12 +14,14 @@ constexpr Duration kTimeToCalm = 5s;
 
 class Narrow : public Scenario {
  public:
-  Narrow(std::uint32_t hosts, std::uint64_t seed)
-      : Scenario(shape_with(hosts), in_rounds(small_plant(shape_with(hosts), seed))) {
+  Narrow(std::uint32_t hosts, std::uint32_t standbys, std::uint64_t seed,
+         std::uint64_t times = kTimesCalm)
+      : Scenario(shape_with(hosts, standbys),
+                 in_rounds(small_plant(shape_with(hosts, standbys), seed))) {
     world.run_for(3s);
     calm = packets_in_a_second();
     for (std::uint32_t i = 0; i < hosts; ++i)
-      world.network().limit_packets(host(i).node(), calm * kTimesCalm, kQueue);
+      world.network().limit_packets(host(i).node(), calm * times, kQueue);
     world.run_for(1s);
     EXPECT_EQ(trips(), 0U);
     world.excuse_deadlines();
@@ -50,10 +52,10 @@ class Narrow : public Scenario {
   std::uint64_t calm = 0;
 
  private:
-  static Shape shape_with(std::uint32_t hosts) {
+  static Shape shape_with(std::uint32_t hosts, std::uint32_t standbys) {
     return {.hosts = hosts,
             .controllers = 10 * hosts,
-            .standbys = 2,
+            .standbys = standbys,
             .couplers = 1,
             .period = 100ms,
             .latency = 100us,
@@ -74,11 +76,11 @@ class Narrow : public Scenario {
   }
 };
 
-void for_each_plant(const std::function<void(Narrow&)>& test) {
+void for_each_plant(const std::function<void(Narrow&)>& test, std::uint32_t standbys = 2) {
   for (const std::uint32_t hosts : {3, 6}) {
     for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
       SCOPED_TRACE(testing::Message() << hosts << " hosts, seed " << seed);
-      Narrow plant(hosts, seed);
+      Narrow plant(hosts, standbys, seed);
       test(plant);
     }
   }
@@ -92,24 +94,23 @@ TEST(NarrowNetwork, AnOutageEndsInCalm) {
   });
 }
 
-TEST(NarrowNetwork, ADeathAndTheHostsReturnEndInCalm) {
-  for_each_plant([](Narrow& plant) {
+TEST(NarrowNetwork, ADeathAndTheHostsReturnTripNothing) {
+  const auto test = [](Narrow& plant) {
     plant.host(0).crash();
     plant.expect_calm_soon();
     plant.host(0).start();
     plant.expect_calm_soon();
-  });
+    EXPECT_EQ(plant.trips(), 0U);
+  };
+  for (const std::uint32_t standbys : {1, 2}) for_each_plant(test, standbys);
 }
 
 // full-network-keeps-a-large-plant-down.md
-TEST(KnownBugNarrowNetwork, ADeathTripsNothing) {
-  std::uint64_t trips = 0;
-  for_each_plant([&](Narrow& plant) {
-    plant.host(0).crash();
-    plant.world.run_for(3s);
-    trips += plant.trips();
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trips, 0U), "trips");
+TEST(KnownBugNarrowNetwork, ADeathTripsNothingAtTwiceTheCalmPackets) {
+  Narrow plant(6, 2, 1, 2);
+  plant.host(0).crash();
+  plant.world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.trips(), 0U), "trips");
 }
 
 TEST(NarrowNetwork, ACutOfOneHostEndsInCalm) {

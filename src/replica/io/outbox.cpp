@@ -13,6 +13,23 @@ namespace {
 constexpr std::size_t kUdpAndIpHeaderBytes = 28;
 constexpr std::size_t kUsualDatagramBytes = 512;
 
+/// Writes the messages again as they would be sent so much `later`. A Sync counts the time to the
+/// next scan from its sending, and a standby times the outputs by that.
+void write_for_later(wire::Writer& writer, ByteView payload, Duration later) {
+  for (wire::Reader reader(payload); reader.more();) {
+    const wire::Parcel parcel = wire::read_parcel(reader);
+    const std::uint8_t* const end = parcel.body.data() + parcel.body.size();
+    if (parcel.kind == wire::Kind::sync) {
+      wire::Sync sync = wire::decode<wire::Sync>(parcel.body).value();
+      sync.next_scan -= later;
+      wire::write_parcel(writer, parcel.controller, sync);
+    } else {
+      writer.raw({payload.data(), end});
+    }
+    payload = payload.subspan(end - payload.data());
+  }
+}
+
 }  // namespace
 
 Outbox::ChannelIndex Outbox::channel(Address destination, std::uint32_t key_name, const Key& key,
@@ -59,8 +76,11 @@ std::size_t Outbox::start_datagram(ChannelIndex channel) {
 void Outbox::take_waiting(ChannelIndex channel) {
   wire::Datagram& datagram = datagrams_[start_datagram(channel)];
   Bytes& waiting = channels_[channel].waiting;
-  std::ranges::copy(waiting, datagram.payload_room().begin());
-  datagram.size = waiting.size();
+  wire::Writer writer(datagram.payload_room());
+  write_for_later(writer, waiting, platform_.now() - channels_[channel].waiting_since);
+  // The new times may take a few bytes more than there is room for.
+  if (!writer.ok()) std::ranges::copy(waiting, datagram.payload_room().begin());
+  datagram.size = writer.ok() ? writer.written().size() : waiting.size();
   waiting.clear();
 }
 
@@ -71,14 +91,18 @@ void Outbox::hold_errands_back() {
     Channel& channel = channels_[channel_of_[index]];
     // One that is full has nothing to gain by waiting.
     if (has_bit(is_crowded_ ? may_wait_ : only_errands_, index) && channel.open_datagram == index) {
-      if (!errand_budget_.spend(errand_gap_, now) && now < channel.errands_at) {
+      const bool is_unanswered = channel.awaits_answer && has_bit(only_errands_, index);
+      const bool may_hurry = !is_unanswered && errand_budget_.spend(errand_gap_, now);
+      if (!may_hurry && now < channel.errands_at) {
         const ByteSpan payload = datagrams_[index].payload_room().first(datagrams_[index].size);
         channel.waiting.assign(payload.begin(), payload.end());
+        channel.waiting_since = now;
         channel.open_datagram = kNone;
         errands_due_ = std::min(errands_due_, channel.errands_at);
         continue;
       }
       channel.errands_at = now + errand_gap_;
+      channel.awaits_answer = true;
     }
     if (kept != index) {
       channel_of_[kept] = channel_of_[index];

@@ -12,8 +12,9 @@
 
 namespace vplc::replica {
 
-/// Gathers a lane's messages into datagrams, and sends them in batches. Errands beyond the lane's
-/// budget wait for the next datagram to their peer. Messages to one peer keep their order.
+/// Gathers a lane's messages into datagrams, and sends them in batches. Errands wait for the next
+/// datagram to their peer if it has yet to answer the last, or if the lane's budget is spent.
+/// Messages to one peer keep their order.
 class Outbox {
  public:
   using ChannelIndex = std::uint32_t;
@@ -62,6 +63,8 @@ class Outbox {
   /// When the lane at the far end last sent a record or an acknowledgement, of any controller.
   [[nodiscard]] Instant heard_at(ChannelIndex channel) const { return channels_[channel].heard_at; }
   void note_heard(ChannelIndex channel, Instant arrived) { channels_[channel].heard_at = arrived; }
+  /// That lane has sent something, of any kind.
+  void note_answer(ChannelIndex channel) { channels_[channel].awaits_answer = false; }
   void note_at_work(Address lane, Instant arrived, bool has_stalled);
   /// When that lane last said that it runs again after a stall.
   [[nodiscard]] Instant back_at(ChannelIndex channel) const { return channels_[channel].back_at; }
@@ -78,7 +81,10 @@ class Outbox {
     Instant back_at = Instant::min();
     /// The payload of errands that were held back, and when errands may next go by themselves.
     Bytes waiting;
+    Instant waiting_since;
     Instant errands_at = Instant::min();
+    /// The peer has said nothing since errands last went to it by themselves.
+    bool awaits_answer = false;
   };
 
   /// Until it is sealed, a datagram's size is that of its payload.

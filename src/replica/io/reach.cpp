@@ -10,11 +10,15 @@ constexpr Duration kInterval = 500ms;
 constexpr Duration kRetry = 60ms;
 constexpr int kPostsPerRetry = 4;
 constexpr Duration kSleepyPeriod = 50ms;
+constexpr std::uint32_t kMoments = 5;
 
-/// Waking a slow lane costs more than a test, so its copies all test at one moment.
+/// Waking a slow lane costs more than a test, so its copies share a few moments. All at once, they
+/// would fill a short queue.
 Instant next_test(const Context& context, Instant last) {
   if (context.timing.period < kSleepyPeriod || last == Instant::min()) return last + kInterval;
-  return next_step(last, kInterval, Duration(context.services.config.seed % kInterval.count()));
+  const Duration lanes_phase(context.services.config.seed % kInterval.count());
+  return next_step(last, kInterval,
+                   lanes_phase + kInterval * (context.spec.id % kMoments) / kMoments);
 }
 
 }  // namespace

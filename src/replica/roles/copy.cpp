@@ -60,6 +60,14 @@ void Copy::follow_settings() {
   scan_allowance = std::min(scan_allowance, context.timing.period);
 }
 
+bool Copy::take_turn(Instant now) {
+  if (now < turn_ends) return true;
+  const Timing& timing = context.timing;
+  if (!context.services.crowding.take_turn(timing.period, now)) return false;
+  turn_ends = now + std::max(timing.period, timing.patience * 2);
+  return true;
+}
+
 void Copy::advance(ScanId scan) {
   follow_settings();
   context.approach_lead();

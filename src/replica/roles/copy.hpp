@@ -133,6 +133,8 @@ struct Copy {
   void reserve();
   /// Puts the settings of the image in force, if they are not.
   void follow_settings();
+  /// Takes its lane's turn at repairs and moves, unless it has that. False if it must wait.
+  bool take_turn(Instant now);
   /// The image now holds `scan`.
   void advance(ScanId scan);
   /// It holds every scan that was released before this epoch, and has no sibling in it yet.
@@ -228,6 +230,8 @@ struct Copy {
   /// The next scan may start this much late, because it waits for the last one's answers.
   Duration postponed{};
   GapClock gap_clock;
+  /// Until then it has its lane's turn. See schedule::Crowding::take_turn.
+  Instant turn_ends = Instant::min();
   /// Its tests of the field go to each post in turn.
   wire::PostIndex tested_post = 0;
   wire::PostIndex first_tested_post = 0;

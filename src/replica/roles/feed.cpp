@@ -94,6 +94,7 @@ void Feed::start(Transfer transfer, Instant now) {
   transfer.scan = copy_->held;
   transfer.edition = {copy_->ledger().edition};
   transfer.place = place_;
+  transfer.began = now;
   transfer.checksum = copy_->image.checksum();
   transfer.fragments = std::max<std::size_t>(
       1, (transfer.bytes.size() + wire::kFragmentBytes - 1) / wire::kFragmentBytes);
@@ -114,6 +115,12 @@ void Feed::pump(Instant now) {
   // A standby that hears nothing while other records go first would take the primary for dead.
   const Duration silence = copy_->context.timing.record_retry;
   while (sending()) {
+    if (is_bulk && paces_fills_) {
+      next_at_ = transfer_.began + services.crowding.pace_fill(transfer_.sent, transfer_.fragments,
+                                                               copy_->context.timing.period,
+                                                               transfer_.began);
+      if (now < next_at_) return;
+    }
     if (transfer_.fragments > 1 && !pacer.take(wire::kMaxDatagramBytes, now, can_wait)) {
       const Instant speak_at = paired() ? spoke_at_ + silence : kNever;
       next_at_ = std::min(pacer.ready_at(can_wait), speak_at);
@@ -157,12 +164,13 @@ void Feed::await_ack(Instant now, bool hurry) {
 bool Feed::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
   restarted_ = peer_.life != 0 && peer_.life != ack.life;
   if (restarted_) return false;
-  peer_.life = ack.life;
+  const bool is_first = std::exchange(peer_.life, ack.life) == 0;
   heard_at_ = arrived;
   heard_since_judged_ = true;
   if (arrived - prompt_time() >= silent_since_) {
     tardy_ = true;
-    copy_->context.note_late_answer(peer_.seat, silent_since_, arrived);
+    // A first answer may be from a host that was off when it was first asked.
+    if (!is_first) copy_->context.note_late_answer(peer_.seat, silent_since_, arrived);
     fail_trial();
   }
   leaving_ = ack.leaving;

@@ -22,6 +22,8 @@ class Feed {
   void set_place(wire::Place place, bool newcomer);
   /// The copy may no longer rescue the controller.
   void disinherit() { standing_ = wire::Standing::learner; }
+  /// Nothing waits for this copy, so its fills go as schedule::Crowding::pace_fill has it.
+  void pace_fills() { paces_fills_ = true; }
   void announce(wire::Duty duty, Instant now);
   /// The frames that it was to send did not arrive.
   void note_failure() { failed_ = true; }
@@ -95,6 +97,7 @@ class Feed {
     bool fill = false;
     /// It has only what changed during the last fill.
     bool sequel = false;
+    Instant began;
     std::uint16_t fragments = 0;
     std::uint16_t sent = 0;
   };
@@ -117,6 +120,7 @@ class Feed {
   ByteView record_;
   ScanId record_from_;
   ScanId holds_;
+  bool paces_fills_ = false;
   bool confirmed_ = false;
   bool restarted_ = false;
   /// What the copy has yet to acknowledge, if anything.

@@ -442,7 +442,10 @@ Turn Follower::poll(Instant drained) {
     await_record();
   if (drained >= doubt_at()) doubt(copy_.context.now());
   if (!copy_.has_base() && drained >= detector_.deadline()) detector_.rest();
-  if (copy_.suspects(detector_, wire::seat_of(copy_.epoch), drained)) return Turn::claim;
+  if (copy_.suspects(detector_, wire::seat_of(copy_.epoch), drained)) {
+    copy_.context.services.crowding.note_takeover(copy_.context.timing.period, drained);
+    return Turn::claim;
+  }
   if (drained >= offer_again_at_) send_offer(copy_.context.now());
   if (drained >= test_reach_at()) {
     const bool was_lacking = reach_.is_lacking();

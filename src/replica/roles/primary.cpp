@@ -481,9 +481,11 @@ void Primary::release(Instant now) {
   }
   if (paired) copy_.note(Milestone::acknowledged);
   if (passed_on) {
-    // That is how late the outputs are if the sender has stopped, so only an overload adds to it.
-    const Duration sooner = timing.frame_retry - cover_.next_wait(timing) + copy_.context.lag() -
-                            copy_.context.services.recovery.overload();
+    // That is how late the outputs are if the sender has stopped, so most of a lag is left out,
+    // unless it is an overload.
+    const Duration spared =
+        (copy_.context.lag() - copy_.context.services.recovery.overload()) * 3 / 4;
+    const Duration sooner = timing.frame_retry - cover_.next_wait(timing) + spared;
     copy_.releaser.watch(
         terms(),
         sent_at + timing.frame_retry / (is_late && !recovers ? 4 : 1) + copy_.context.lag(),
@@ -841,8 +843,10 @@ Instant Primary::regroup_at() const {
   const Timing& timing = copy_.context.timing;
   const Instant since = group_.laggard_silent_since();
   if (since == kNever || frames_ != Frames::sent || !copy_.releaser.answered()) return kNever;
-  const Instant at = since + copy_.context.services.recovery.overload() +
-                     (roster_waits_ ? timing.suspicion + timing.grace : timing.absence);
+  const Services& services = copy_.context.services;
+  const Instant from = since + services.recovery.overload();
+  const Instant at = roster_waits_ ? from + timing.suspicion + timing.grace
+                                   : std::max(from + timing.absence, services.crowding.next_turn());
   // A claim that cannot win would stop the couplers that are left.
   const bool can_win = copy_.roster().is_majority(voters_heard() | roll_call_.voters());
   return at < copy_.due && can_win ? at : kNever;
@@ -883,7 +887,10 @@ Turn Primary::poll(Instant drained) {
   if (group_.awaited() && is_due(drained)) return scan();
   if (!group_.awaited() && alone_from_ == Instant::min()) {
     if (frames_ == Frames::early) release(drained);
-    if (drained >= regroup_at() && drained < scan_at()) return claim();
+    if (drained >= regroup_at() && drained < scan_at()) {
+      copy_.take_turn(drained);
+      return claim();
+    }
     const bool ending = should_end_run(drained);
     depart_at_ = kNever;
     if (!ending && copy_.context.departing()) depart(drained);

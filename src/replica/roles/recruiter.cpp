@@ -22,6 +22,7 @@ constexpr Duration kLongestWaitForClaims = 30ms;
 constexpr std::uint32_t kMostFailedTrials = 12;
 constexpr std::uint32_t kProofScans = 2;
 constexpr int kMostProofPeriods = 8;
+constexpr int kPeriodsOfRisk = 20;
 
 }  // namespace
 
@@ -35,7 +36,8 @@ Recruiter::Recruiter(Copy& copy, Group& group, bool swapped, Instant now)
     survey_at_ += std::min(copy.context.timing.period * 3 / 2, kLongestWaitForClaims);
   // The third copy of the last epoch has little to catch up on.
   const SeatIndex fellow = std::exchange(copy.fellow, wire::kNoSeat);
-  if (fellow != wire::kNoSeat && wanted() > 1 && !is_closed(fellow)) recruit(fellow, now);
+  if (fellow != wire::kNoSeat && wanted() > 1 && !is_closed(fellow))
+    copy.context.services.crowding.is_on(now) ? recruit(fellow, now) : greet(fellow, now);
   if (swapped && fellow != wire::kNoSeat && !copy.planner.shunned(fellow)) trusted_ = fellow;
 }
 
@@ -141,7 +143,9 @@ void Recruiter::drop_unfit_learners(Instant now) {
     const bool leaving =
         (is_closed(feed.peer().seat) && !is_needed) || (feed.leaving() && group_.size() > 0);
     const bool is_silent = feed.silent_since() <= long_ago;
-    if (is_silent && feed.peer().life != 0)
+    // A lane that says nothing at all has more likely died.
+    if (is_silent && feed.peer().life != 0 &&
+        copy_.context.heard_from(feed.peer().seat) > feed.silent_since())
       copy_.context.note_late_answer(feed.peer().seat, feed.silent_since(), now);
     if (leaving || is_silent) unfit |= bit(feed.peer().seat);
   }
@@ -158,28 +162,38 @@ bool Recruiter::is_pressed() const {
          copy_.planner.leaving() || (known.leaving & known.standbys) != 0;
 }
 
+bool Recruiter::is_at_risk(Instant now) const {
+  const Instant lately = now - copy_.context.timing.period * kPeriodsOfRisk;
+  return group_.size() < wanted() && copy_.context.services.recovery.last_stall().ended > lately;
+}
+
+bool Recruiter::is_in_haste(Instant now) const {
+  const bool is_bare = group_.size() == 0 && (wanted() > 1 || began_alone_);
+  return is_pressed() || is_at_risk(now) ||
+         (is_bare && !copy_.context.services.crowding.is_on(now));
+}
+
 bool Recruiter::may_move(Instant now) {
-  if (is_pressed()) return true;
-  schedule::Crowding& crowding = copy_.context.services.crowding;
-  const Duration period = copy_.context.timing.period;
-  const bool is_needed = group_.size() < wanted() || copy_.planner.is_urgent(others());
-  return is_needed ? crowding.may_recruit(period, now) : crowding.may_improve(period, now);
+  return is_in_haste(now) || copy_.take_turn(now);
 }
 
 void Recruiter::recruit(SeatIndex seat, Instant now) {
   if (group_.find(seat) != nullptr) return;
-  Context& context = copy_.context;
-  if (!may_move(now)) {
-    reconsider_at_ =
-        std::min(reconsider_at_, now + context.services.about(context.timing.slow_retry));
-    return;
-  }
-  if (group_.has_room_to_recruit()) return group_.recruit(seat, now);
+  if (may_move(now)) return greet(seat, now);
+  reconsider_at_ = std::min(reconsider_at_, copy_.context.services.crowding.next_turn());
+}
+
+void Recruiter::greet(SeatIndex seat, Instant now) {
+  if (group_.find(seat) != nullptr) return;
   for (const Feed& feed : group_.feeds()) {
+    if (group_.has_room_to_recruit()) break;
     if (feed.standing() != Standing::learner || feed.peer().life != 0) continue;
     group_.drop(feed.peer().seat);
-    return group_.recruit(seat, now);
+    break;
   }
+  if (!group_.has_room_to_recruit()) return;
+  group_.recruit(seat, now);
+  if (!is_in_haste(now)) group_.find(seat)->pace_fills();
 }
 
 /// The heir keeps its right until a learner is ready to take its place.
@@ -296,7 +310,7 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
   if (learner->lacks_reach_since() != kNever && reach_.hears_couplers()) return;
   const std::uint32_t trial = copy_.planner.trial_scans(urgent);
   if (!has_vacancy && learner->steady_scans() < trial) return;
-  if (has_vacancy && seat != trusted_ && copy_.planner.late_lately(seat) &&
+  if (has_vacancy && seat != trusted_ && !is_at_risk(now) && copy_.planner.late_lately(seat) &&
       learner->prompt_answers() < trial) {
     // Another seat gets its turn.
     if (learner->failed_trials() >= kMostFailedTrials) copy_.planner.shun(seat);
@@ -337,10 +351,18 @@ void Recruiter::survey(Instant now) {
   copy_.planner.note_disk(copy_.context.spec.seat, copy_.context.services.has_failing_disk());
   const Planner::Others known = others();
   const bool content = copy_.planner.content(known, wanted());
-  const Duration interval =
-      group_.size() >= wanted()
-          ? copy_.context.services.about(kSurveyInterval)
-          : std::min(std::max(now - began_, timing.patience), kSurveyInterval);
+  const schedule::Crowding& crowding = copy_.context.services.crowding;
+  const bool has_vacancy = group_.size() < wanted();
+  const bool takes_turns = has_vacancy && crowding.applies() && !is_in_haste(now);
+  if (takes_turns && !has_searched_ && !copy_.take_turn(now)) {
+    survey_at_ = crowding.next_turn();
+    return reconsider(now);
+  }
+  has_searched_ = has_vacancy;
+  // Each survey voids the reports to the last, which may be waiting in a queue.
+  const Duration soonest = takes_turns ? timing.slow_retry : timing.patience;
+  const Duration interval = has_vacancy ? std::min(std::max(now - began_, soonest), kSurveyInterval)
+                                        : copy_.context.services.about(kSurveyInterval);
   copy_.context.services.spare_effort.earn_until(now);
   searching_since_ = content ? kNever : std::min(searching_since_, now);
   if (content) {
@@ -348,8 +370,10 @@ void Recruiter::survey(Instant now) {
   } else {
     ask_seats(known, interval, now);
   }
-  // A slow lane sleeps most of the time, and wakes once for all its primaries.
-  const bool is_shared = timing.period > kSurveyInterval && group_.size() >= wanted();
+  // A slow lane sleeps most of the time, and wakes once for all its primaries. Searches that last
+  // share their datagrams.
+  const bool is_shared = has_vacancy ? crowding.applies() && interval == kSurveyInterval
+                                     : timing.period > kSurveyInterval;
   const Duration step =
       kSurveyInterval *
       (content ? std::clamp<std::int64_t>(timing.period / kSurveyInterval, 1, kMostStepsAtRest)

@@ -26,7 +26,7 @@ class Recruiter {
   /// For a short while, keeps only this member. A swap of roles needs that, and the end of a run.
   void narrow_to(SeatIndex seat, Instant now);
 
-  /// Whether the lane's ration allows one more move of a copy or a role, which is then charged.
+  /// Whether it may move a copy or a role now. It takes its lane's turn for that, if it must.
   bool may_move(Instant now);
 
   [[nodiscard]] Instant deadline() const { return std::min(survey_at_, reconsider_at_); }
@@ -37,6 +37,12 @@ class Recruiter {
  private:
   /// The outputs wait for a standby, or a copy's host is leaving. No ration then applies.
   [[nodiscard]] bool is_pressed() const;
+  /// It lacks a standby, and its lane has just stalled. Any copy may be late next, so it takes the
+  /// first that is ready.
+  [[nodiscard]] bool is_at_risk(Instant now) const;
+  /// It waits for no turn: it is pressed or at risk. So is one that has lost both standbys, or has
+  /// never had one, unless the network is crowded.
+  [[nodiscard]] bool is_in_haste(Instant now) const;
   [[nodiscard]] Planner::Others others() const;
   [[nodiscard]] std::size_t wanted() const;
   [[nodiscard]] bool is_closed(SeatIndex seat) const;
@@ -47,7 +53,10 @@ class Recruiter {
   void improve(Instant now);
   void make_room(std::uint64_t surplus, Instant now);
   void try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Instant now);
+  /// Makes that seat a learner when the lane allows it.
   void recruit(SeatIndex seat, Instant now);
+  /// The same at once.
+  void greet(SeatIndex seat, Instant now);
   /// False until then. It asks to be reconsidered when the time has come.
   bool has_come(Instant time, Instant now);
   bool outputs_have_left(Instant now);
@@ -63,6 +72,9 @@ class Recruiter {
   Instant began_;
   /// Since when it has been asking the seats, or kNever while it is content.
   Instant searching_since_ = kNever;
+  /// Its search for the present vacancy has begun.
+  bool has_searched_ = false;
+  const bool began_alone_ = group_.sealed();
   std::uint8_t open_seats_ = copy_.context.members.open();
   Instant survey_at_;
   /// Before this time it asks the seats only if it cannot wait.
