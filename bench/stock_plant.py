@@ -2,8 +2,9 @@
 """Drills a generated plant with stock devices, and prints where its CPUs go. It needs root.
 
 Each line of the trace has the cores that each kind of thread took, and the TCP connections a second
-that the simulated devices were asked for. The last lines have the drill's verdict. Words that this
-script does not know go to `vplc drill`.
+in the simulated devices' network namespace. On loopback those include the calls of the drill's own
+clients. The last lines have the drill's verdict and figures. Words that this script does not know
+go to `vplc drill`.
 """
 
 import argparse
@@ -91,7 +92,8 @@ def main() -> int:
             trace(drill, options.every)
         if report.exists():
             figures = json.loads(report.read_text())
-            print({name: round(value, 1) for name, value in figures.items() if "exchange" in name})
+            print({name: round(value, 1) for name, value in figures.items()
+                   if "exchange" in name or "connections" in name})
         return drill.returncode
 
 

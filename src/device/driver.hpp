@@ -32,6 +32,9 @@ class Driver {
   /// No request leaves the machine after this time, even if the process is frozen. A later call may
   /// put it off, also once it has passed. Until the first call there is no lease.
   virtual void lease(Instant until) = 0;
+  /// For a driver whose device drops a packet that a successor's has overtaken. In its next step it
+  /// may send the newest orders' first packet until this time, though its lease has ended.
+  virtual void give_last_chance(Instant /*until*/) {}
   /// They hold until the next. New values go out as soon as they can, and are then repeated.
   virtual void order(const Orders& orders) = 0;
   /// It will get a step just before each scan. True if its inputs then wait for that, or for any

@@ -108,8 +108,9 @@ void LaneThread::run() {
     }
     // A lane that sleeps can be interrupted by a faster one, so it settles each time.
     if (publishes || (!setup_.poll && next > drained)) settle_account();
-    // Votes come within microseconds, and would wait for the round of another host on this CPU.
-    if (setup_.poll && lane_->is_taking_over(drained) &&
+    // Couplers' votes come within microseconds, and would wait for the round of another host on
+    // this CPU. A witness's vote may have to come from that very host.
+    if (setup_.poll && lane_->awaits_couplers(drained) &&
         drained - turn_began < lane_->shortest_period() / 10 * 3) {
       continue;
     }

@@ -18,10 +18,13 @@ class Newest {
   /// The two halves of `store`. The second waits until this CPU owns all that the first has
   /// written, so many values are quicker if all are drafted first.
   void draft(const Value& value) {
-    __builtin_prefetch(&spare_, 1);
+    prepare();
     slots_[written_] = value;
   }
   void commit() { written_ = spare_.exchange(written_ | kUnread) & ~kUnread; }
+
+  /// Makes a `commit` or `refresh` quicker, if other work comes between.
+  void prepare() const { __builtin_prefetch(&spare_, 1); }
 
   /// Moves on to the newest value. False if there is no new one.
   bool refresh() {

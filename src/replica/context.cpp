@@ -246,6 +246,11 @@ std::uint64_t Context::posts_of(CouplerSet voters) const {
   return posts;
 }
 
+void Context::note_takeover(Instant until) {
+  services.taking_over_until = until;
+  if (!spec.io.segments.empty()) services.awaits_couplers_until = until;
+}
+
 void Context::note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys) {
   ++services.counters.milestones[static_cast<std::size_t>(milestone)];
   if (milestone == Milestone::faulted) ++activity.faults;

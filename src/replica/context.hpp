@@ -223,6 +223,8 @@ class Context {
   void take_membership(const wire::Membership& membership);
 
   void note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys = {});
+  /// Until then this seat awaits votes, or has its first scan to make.
+  void note_takeover(Instant until);
   void outline(Outline& lines, bool owns) const;
 
   /// Only `take_offer`, `follow`, `approach_lead` and `move_seats` change these two.

@@ -331,6 +331,10 @@ bool Lane::is_taking_over(Instant now) const {
   return now < services_->taking_over_until;
 }
 
+bool Lane::awaits_couplers(Instant now) const {
+  return now < services_->awaits_couplers_until;
+}
+
 bool Lane::vacated() const {
   return std::ranges::all_of(seats_, &Seat::vacated);
 }

@@ -103,6 +103,8 @@ class Lane {
   [[nodiscard]] Duration shortest_period() const { return shortest_period_; }
   /// Votes are on their way, or a new primary has its first scan to make.
   [[nodiscard]] bool is_taking_over(Instant now) const;
+  /// The same, and the votes are those of couplers.
+  [[nodiscard]] bool awaits_couplers(Instant now) const;
   /// No controller depends on this lane any more.
   [[nodiscard]] bool vacated() const;
   /// In the order of `add`.

@@ -68,6 +68,8 @@ struct Services {
   std::optional<Instant> disk_failed_at;
   /// The next step of some claim is expected by then.
   Instant taking_over_until = Instant::min();
+  /// The same, if couplers are the voters.
+  Instant awaits_couplers_until = Instant::min();
   schedule::Paths paths;
   schedule::Recovery recovery;
   schedule::Crowding crowding;

@@ -44,6 +44,15 @@ class EnipDriver : public testing::Test, device::Listener {
     step();
   }
 
+  /// Its orders come when their lease has ended.
+  void late_scan(Instant last_chance) {
+    driver->lease(now);
+    driver->give_last_chance(last_chance);
+    driver->order(
+        {.writing = Writing::outputs, .outputs = {1}, .number = ++cycle_, .lease_length = kLease});
+    step();
+  }
+
   void step() {
     driver->hurry();
     driver->step(waits_, now);
@@ -122,6 +131,25 @@ class EnipDriver : public testing::Test, device::Listener {
   std::unique_ptr<Driver> driver;
   device::Reading reading;
 };
+
+TEST_F(EnipDriver, SendsALateScanOnceAndBelowAnySuccessorsNumbers) {
+  exchange(Writing::outputs);
+  memory = driver->memory();
+  take_numbers();
+  late_scan(now);
+  EXPECT_EQ(take_numbers().size(), 0);
+  late_scan(now + 30ms);
+  now += 2 * kRpi;
+  step();
+  const std::vector<std::uint32_t> late = take_numbers();
+  ASSERT_EQ(late.size(), 1);
+
+  take_over();
+  late_scan(now + 30ms);
+  const std::vector<std::uint32_t> successors = take_numbers();
+  ASSERT_EQ(successors.size(), 1);
+  EXPECT_GT(successors[0], late[0]);
+}
 
 TEST_F(EnipDriver, CallsAnAdapterSafeOnlyOnceItHasOutlivedItsTimeoutOnSafeValues) {
   const std::vector<std::function<void()>> doubts{[&] {

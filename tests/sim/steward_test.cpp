@@ -11,9 +11,10 @@ using testing::ElementsAre;
 
 class Idle final : public device::Driver {
  public:
-  explicit Idle(Writing& writing) : writing_(writing) {}
+  Idle(Writing& writing, Instant& last_chance) : writing_(writing), last_chance_(last_chance) {}
 
   void lease(Instant /*until*/) override {}
+  void give_last_chance(Instant until) override { last_chance_ = until; }
   void order(const device::Orders& orders) override { writing_ = orders.writing; }
   bool pace() override { return true; }
   void hurry() override {}
@@ -26,6 +27,7 @@ class Idle final : public device::Driver {
 
  private:
   Writing& writing_;
+  Instant& last_chance_;
 };
 
 /// A successor's first scan. It inherits a connection to each device but the last adapter.
@@ -45,9 +47,11 @@ class Successor : public testing::Test, Steward::Outside {
                       .cycle = 1,
                       .due = start + 4ms,
                       .fenced_due = start,
+                      .may_be_late = true,
                       .next_scan = start + 10ms,
                       .served = 0b1111};
-    orders.devices.assign(4, {{.writing = Writing::outputs, .watchdog = 60ms}, 0, {1}});
+    orders.devices.assign(
+        4, {{.writing = Writing::outputs, .watchdog = 60ms, .lease_length = 11ms}, 0, {1}});
     orders.devices.back().inherited = {};
     steward_.take(orders, start);
   }
@@ -62,13 +66,16 @@ class Successor : public testing::Test, Steward::Outside {
 
   const Instant start{1h};
   std::array<Writing, 4> writing{};
+  std::array<Instant, 4> last_chances{};
+  bool sleeps = false;
 
  private:
   std::unique_ptr<device::Driver> make_driver(const IoMap& /*io*/, std::size_t device,
                                               device::Listener& /*listener*/,
                                               const device::Memory& /*inherited*/) override {
-    return std::make_unique<Idle>(writing.at(device));
+    return std::make_unique<Idle>(writing.at(device), last_chances.at(device));
   }
+  bool has_slept() override { return sleeps; }
   void publish(std::size_t /*device*/, const DeviceReport& /*report*/) override {}
   void tell(const IoMap& /*io*/, std::size_t /*device*/, const std::string& /*state*/) override {}
 
@@ -82,6 +89,15 @@ TEST_F(Successor, WaitsWithAllButAnAdapterWhoseNumbersFenceTheOldPrimary) {
   EXPECT_EQ(due, start + 4ms);
   step(due);
   EXPECT_THAT(writing, testing::Each(Writing::outputs));
+}
+
+TEST_F(Successor, LetsOnlyThatAdapterBeLateAndNotAfterASleep) {
+  step(start + 20ms);
+  EXPECT_THAT(last_chances,
+              ElementsAre(start + 30ms, Instant::min(), Instant::min(), Instant::min()));
+  sleeps = true;
+  step(start + 21ms);
+  EXPECT_THAT(last_chances, testing::Each(Instant::min()));
 }
 
 TEST_F(Successor, WakesOnceToReadJustBeforeTheNextScan) {

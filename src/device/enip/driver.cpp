@@ -93,10 +93,20 @@ void Driver::step(device::Waits& waits, Instant now) {
         link_->ear->listen(now);
       overhear(now);
     }
-    if (now < lease_ && !has_left()) work(waits, now);
+    if (now < lease_ && !has_left()) {
+      work(waits, now);
+    } else if (now < last_chance_ && writes()) {
+      take_last_chance(waits, now);
+    }
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
   }
+  last_chance_ = Instant::min();
+}
+
+void Driver::take_last_chance(device::Waits& waits, Instant now) {
+  if (!link_ && inherited_.consumer != 0 && now >= paused_until_) begin(waits, now);
+  if (link_ && link_->sent_in != orders_.number && !proof_.holds_packets()) send(now);
 }
 
 void Driver::work(device::Waits& waits, Instant now) {
@@ -330,7 +340,8 @@ void Driver::send(Instant now) {
     link_->send_at = now + terms_.rpi * 9 / 8;
   is_hurried_ = false;
   const bool drives = orders_.writing == Writing::outputs;
-  const Instant deadline = drives ? std::min({lease_, orders_.until, now + watchdog_}) : lease_;
+  const Instant allowed = std::max(lease_, last_chance_);
+  const Instant deadline = drives ? std::min({allowed, orders_.until, now + watchdog_}) : allowed;
   if (now >= deadline) return;
   if (drives && !lapse_->empty()) throw std::runtime_error(*lapse_);
   write_outputs(packet_.bytes, terms_, link_->output_id, ++link_->output_number, writes(),

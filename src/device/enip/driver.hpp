@@ -20,6 +20,7 @@ class Driver final : public device::Driver, device::Row {
   ~Driver() override { stations_.outbox.withdraw(*this); }
 
   void lease(Instant until) override { lease_ = until; }
+  void give_last_chance(Instant until) override { last_chance_ = until; }
   void order(const device::Orders& orders) override;
   bool pace() override { return is_paced_ = true; }
   void hurry() override { is_hurried_ = true; }
@@ -101,6 +102,8 @@ class Driver final : public device::Driver, device::Row {
     return link_->may_hold != 0 || open_at() < link_->clear_from;
   }
   void work(device::Waits& waits, Instant now);
+  /// All that it may do without a lease. It opens nothing, and draws no address here.
+  void take_last_chance(device::Waits& waits, Instant now);
   void begin(device::Waits& waits, Instant now);
   void follow_session(device::Waits& waits, Instant now);
   void take_grant(const Grant& grant, Duration delay, Instant now);
@@ -126,6 +129,7 @@ class Driver final : public device::Driver, device::Row {
   device::Listener& listener_;
   device::Orders orders_;
   Instant lease_ = Instant::min();
+  Instant last_chance_ = Instant::min();
   Legacy inherited_;
 
   std::optional<Station::User> station_;

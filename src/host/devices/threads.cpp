@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/device_load.hpp"
+#include "base/footprint.hpp"
 #include "host/devices/task.hpp"
 #include "os/clock.hpp"
 
@@ -73,6 +74,17 @@ class DeviceThreads::Port final : public replica::DevicePort {
   const replica::DeviceReport& report(std::size_t device) override {
     task_->reports[device].refresh();
     return task_->reports[device].value();
+  }
+  /// Another CPU has written them. Each pass asks for memory that the next needs, so that the waits
+  /// for all devices overlap.
+  void gather_reports(const CouplerSet& devices) override {
+    auto& reports = task_->reports;
+    for (const std::size_t each : Bits(devices)) reports[each].prepare();
+    for (const std::size_t each : Bits(devices)) {
+      if (reports[each].refresh()) prefetch(&reports[each].value(), sizeof(replica::DeviceReport));
+    }
+    for (const std::size_t each : Bits(devices))
+      prefetch(reports[each].value().reading.inputs.data(), 1);
   }
   const replica::PathReport& paths() override {
     task_->paths.refresh();

@@ -15,6 +15,8 @@ struct Gauges {
   std::atomic<std::uint64_t> exchanges;
   /// Packets that were lost because the simulator was behind.
   std::atomic<std::uint64_t> dropped;
+  /// TCP connections that devices have taken.
+  std::atomic<std::uint64_t> connections;
 };
 
 class Board {

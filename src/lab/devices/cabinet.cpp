@@ -104,6 +104,7 @@ void Cabinet::take_stock(Instant heard_until, Instant now) {
   if (board_ == nullptr) return;
   const std::uint64_t dropped = packets_.dropped() + (rack_ ? rack_->dropped() : 0);
   board_->gauges().exchanges += exchanges - std::exchange(exchanges_, exchanges);
+  board_->gauges().connections += connections_.take_count();
   board_->gauges().dropped += dropped - std::exchange(dropped_, dropped);
 }
 

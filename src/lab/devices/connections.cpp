@@ -112,6 +112,7 @@ void Connections::accept_at(Listener& listener) {
                               &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!made && (errno == EMFILE || errno == ENFILE)) os::checked(-1, "a device's connection");
   if (!made) return;
+  ++count_;
   std::list<Socket>& accepted = listener.accepted;
   if (accepted.size() == kMostConnections)
     accepted.erase(std::ranges::min_element(accepted, {}, &Socket::heard));

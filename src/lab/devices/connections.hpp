@@ -26,6 +26,8 @@ class Connections {
   Instant answer();
   /// Sends the answers.
   void send();
+  /// How many it has accepted since the last call.
+  std::uint64_t take_count() { return std::exchange(count_, 0); }
 
  private:
   struct Listener;
@@ -49,6 +51,7 @@ class Connections {
   void read(Socket& socket);
 
   os::Descriptor poller_;
+  std::uint64_t count_ = 0;
   os::CalendarOffset calendar_;
   std::list<Listener> listeners_;
   /// Never empty, since the kernel refuses that.

@@ -27,6 +27,8 @@ void add_device_costs(const Meter& first, const Meter& last, verify::Report& rep
   for (const replica::Work& lanes : work.lanes) overhead_ns += lanes.kernel_ns + lanes.own_ns;
   report.extra.insert({
       {"device_exchanges_per_second", exchanges / seconds(last.time - first.time)},
+      {"device_connections_per_second",
+       static_cast<double>(last.connections - first.connections) / seconds(last.time - first.time)},
       {"host_device_threads_us_per_exchange",
        each((last.hosts.device_cpu - first.hosts.device_cpu).count())},
       {"host_overhead_us_per_exchange", each(overhead_ns)},
@@ -45,6 +47,7 @@ Meter::Meter(const Supervisor& supervisor, Watcher& watcher) {
   devices = supervisor.device_usage();
   if (const devices::Board* board = supervisor.device_board()) {
     exchanges = board->gauges().exchanges;
+    connections = board->gauges().connections;
     packets_dropped = board->gauges().dropped;
   }
   watcher.refresh();

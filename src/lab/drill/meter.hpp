@@ -19,6 +19,7 @@ struct Meter {
   Usage devices;
   std::uint64_t exchanges = 0;
   std::uint64_t packets_dropped = 0;
+  std::uint64_t connections = 0;
 };
 
 /// Adds what was used between two readings, and the fields' own counts.

@@ -24,6 +24,9 @@ constexpr Duration kBetweenChanges = 5s;
 constexpr Duration kLongestLatchedWait = 1s;
 /// Ledger::valid_for counts these. Each change of primary costs a device up to one of them.
 constexpr int kStepsPerPeriod = 8;
+/// Only a lease lets a host answer for an adapter's moving address. So a controller whose every
+/// scan is too late for one trips its adapters after this, and not whenever they next ask.
+constexpr Duration kLongestLateness = 1s;
 /// Fewer may be a stall.
 constexpr int kOverrunsToHalt = 3;
 
@@ -152,6 +155,7 @@ void Devices::begin_scan(const Image& image, const ScanFacts& scan, const Couple
   if (scan.scan.cycle > failed_.cycle + ordered_.size()) suspected_ = 0;
   const bool is_first = !std::exchange(has_scanned_, true);
   if (is_first) inherit(image, scan);
+  port_->gather_reports(all_below(seen_.size()));
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     Seen& seen = seen_[number];
     seen.was_valid = image.valid_for(number) > 0;
@@ -483,6 +487,8 @@ void Devices::end_term() {
   tell_of_failures(edges.written());
   has_halted_ = false;
   overruns_ = 0;
+  late_since_ = kNever;
+  orders_.may_be_late = false;
   ++orders_.term;
   orders_.lease = Instant::min();
   orders_.cycle = 0;
@@ -506,6 +512,8 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
     overruns_ = is_short ? std::min(overruns_ + 1, kOverrunsToHalt) : 0;
     if (is_short) overran_at_ = now;
   }
+  late_since_ = now >= lease_.until() ? std::min(late_since_, now) : kNever;
+  orders_.may_be_late = now - kLongestLateness < late_since_;
   orders_.served = in_use_ | joining_;
   // An address has one driver, so a device that is added again waits until its removed self has had
   // its safe values.
@@ -560,6 +568,7 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
 
 void Devices::tell_of_failures(ByteView late_edges) {
   wire::DeviceWord word{context_.spec.seat, Word::failed, 0, scan_.cycle, late_edges};
+  port_->gather_reports(orders_.served);
   for (const std::size_t number : Bits(orders_.served)) {
     fetch(number);
     if (seen_[number].report->failures != seen_[number].failures) word.devices |= only(number);

@@ -182,6 +182,8 @@ class Devices {
   /// Scans in a row that took too long to leave a lease of any use, and when the last did.
   int overruns_ = 0;
   Instant overran_at_ = Instant::min();
+  /// Since when every scan's lease has ended before that scan was secure.
+  Instant late_since_ = kNever;
   /// The present scan runs no program, so that the devices get their safe values.
   bool halts_ = false;
   Parting parting_{context_};

@@ -126,7 +126,9 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   const bool is_routine = now >= routine_at_;
   if (is_routine) {
     routine_at_ = now + kRoutine;
-    urgent_rounds_ = {};
+    // Adapters that are often a little late would otherwise begin all their rounds anew each time.
+    for (std::uint8_t& rounds : urgent_rounds_)
+      rounds = orders_.has_only_adapters && rounds > 0 ? rounds - 1 : 0;
   } else if (!is_urgent) {
     return;
   }

@@ -40,6 +40,10 @@ struct PortOrders {
   Instant due = kNever;
   /// The same for an adapter whose connection it goes on with. It may be earlier.
   Instant fenced_due = kNever;
+  /// Such an adapter is sent them once even after the lease, for up to four periods or half of its
+  /// `watchdog` from when their scan began. Its sequence numbers keep the order, however late that
+  /// is: see spec/fence.
+  bool may_be_late = false;
   Instant next_scan = kNever;
   /// A handover is to follow. Each Modbus device gets these orders once, and is then only read.
   bool is_last = false;
@@ -133,6 +137,8 @@ class DevicePort {
   /// Each result stays as it is until the same is asked for again.
   virtual const DeviceReport& report(std::size_t device) = 0;
   virtual const PathReport& paths() = 0;
+  /// As if the reports of these devices were asked for, which they are about to be.
+  virtual void gather_reports(const CouplerSet& /*devices*/) {}
 };
 
 }  // namespace vplc::replica

@@ -7,6 +7,7 @@ namespace {
 
 /// From a report of silence to the first scan of a successor that has heard the device.
 constexpr int kPeriodsToHandOver = 4;
+constexpr int kPeriodsOfLastChance = 4;
 
 }  // namespace
 
@@ -14,8 +15,11 @@ void Steward::void_leases_of_a_sleep(Instant now) {
   if (!outside_.has_slept()) return;
   void_until_ = now + Lease::length(orders_.period);
   orders_.lease = std::min(orders_.lease, now);
+  orders_.may_be_late = false;
   for (Charge& charge : charges_) {
-    if (charge.driver) charge.driver->lease(orders_.lease);
+    if (!charge.driver) continue;
+    charge.driver->lease(orders_.lease);
+    charge.driver->give_last_chance(Instant::min());
   }
 }
 
@@ -29,7 +33,10 @@ void Steward::take(const PortOrders& orders, Instant now) {
     passed_on_ = passed_to_fenced_ = 0;
   }
   orders_ = orders;
-  if (orders.lease <= void_until_) orders_.lease = std::min(orders.lease, now);
+  if (orders.lease <= void_until_) {
+    orders_.lease = std::min(orders.lease, now);
+    orders_.may_be_late = false;
+  }
   while (charges_.size() < orders_.devices.size())
     charges_.emplace_back(*this, charges_.size()).report.term = orders_.term;
   for (Charge& charge : charges_) renew(charge, now);
@@ -39,7 +46,9 @@ void Steward::renew(Charge& charge, Instant now) {
   if (!has_bit(orders_.served, charge.number) || charge.is_leaving) return let_go(charge);
   if (charge.driver && has_bit(orders_.vouched, charge.number))
     charge.driver->vouch(orders_.vouched_from, now);
-  if (charge.is_held || charge.reconnects_at != kNever || now >= orders_.lease) return;
+  if (charge.is_held || charge.reconnects_at != kNever ||
+      (now >= orders_.lease && now >= last_chance(charge)))
+    return;
   if (!charge.driver) {
     for (const std::size_t twin : Bits(orders_.devices[charge.number].twins)) {
       if (charges_[twin].driver) return;
@@ -75,11 +84,19 @@ bool Steward::is_fenced(const Charge& charge) const {
          orders_.devices[charge.number].inherited != device::Memory{};
 }
 
+Instant Steward::last_chance(const Charge& charge) const {
+  if (!orders_.may_be_late || !is_fenced(charge)) return Instant::min();
+  const device::Orders& orders = orders_.devices[charge.number].orders;
+  const Instant began = orders_.lease - orders.lease_length;
+  return began + std::min(orders.watchdog / 2, kPeriodsOfLastChance * orders_.period);
+}
+
 void Steward::instruct(Charge& charge) const {
   const DeviceOrder& order = orders_.devices[charge.number];
   charge.is_held = order.failures != charge.report.failures;
   if (!charge.driver || charge.is_held || charge.is_leaving) return;
   charge.driver->lease(orders_.lease);
+  charge.driver->give_last_chance(last_chance(charge));
   charge.driver->order(order.orders);
   charge.driver->hurry();
 }

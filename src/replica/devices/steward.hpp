@@ -79,6 +79,8 @@ class Steward {
   [[nodiscard]] Duration time_to_read() const;
   /// The device drops any other host's packet once it has had one of this host's: see spec/fence.
   [[nodiscard]] bool is_fenced(const Charge& charge) const;
+  /// As PortOrders::may_be_late. Instant::min() for any other device.
+  [[nodiscard]] Instant last_chance(const Charge& charge) const;
   void renew(Charge& charge, Instant now);
   void instruct(Charge& charge) const;
   void let_go(Charge& charge) const;

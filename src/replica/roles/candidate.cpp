@@ -70,7 +70,7 @@ void Candidate::start_round(Step step) {
   turned_away_ = false;
   outbid_at_ = rebid_at_ = win_at_ = kNever;
   round_began_ = context.now();
-  context.services.taking_over_until = round_began_ + context.timing.period / 6;
+  context.note_takeover(round_began_ + context.timing.period / 6);
   copy_.courtesy.begin_round(round_began_);
   ask(round_began_);
 }
@@ -305,7 +305,7 @@ void Candidate::follow_up(const wire::Dismissed& dismissed) {
 }
 
 Turn Candidate::win() {
-  copy_.context.services.taking_over_until = copy_.context.now() + copy_.context.timing.period / 8;
+  copy_.context.note_takeover(copy_.context.now() + copy_.context.timing.period / 8);
   copy_.rebase(epoch_);
   if (std::exchange(copy_.heirless, false)) copy_.rivals.clear();
   copy_.last_rival = {};
