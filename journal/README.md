@@ -36,7 +36,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A period, like every setting, is part of an edition, and a run is known by its first | [Live settings](live-settings.md) |
 | | A receiver waits for its new links, and a sender keeps its offers | [Live links](live-links.md) |
 | | Hosts amend the seats of a controller whose host is gone | [Healing](healing.md) |
-| Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [the cyclic path](cyclic-path.md), [a plant of them](stock-plant.md), [two standbys](two-standbys-for-devices.md), [a death's gap](adapters-gap.md), [a deaf primary](deaf-primary.md), [standbys that hear](overheard-inputs.md), [what has no fix](devices-without-a-fix.md) |
+| Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [the cyclic path](cyclic-path.md), [a plant of them](stock-plant.md), [its storm](stock-storm.md), [two standbys](two-standbys-for-devices.md), [a death's gap](adapters-gap.md), [a deaf primary](deaf-primary.md), [standbys that hear](overheard-inputs.md), [what has no fix](devices-without-a-fix.md) |
 | | "In service", "fresh" and "safe" each need a round trip | [Round trips](round-trips.md) |
 | | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |
 | | A successor carries a PROFINET connection on under its MAC address | [PROFINET](profinet.md), [its simulated stations and GSDML](profinet-tools.md) |
