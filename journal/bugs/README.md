@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 193
+## Open: 178
 
 ### Access
 
@@ -13,7 +13,6 @@
 - [Removed controllers stay in memory and in the log](removed-controllers-stay-in-the-log.md)
 - [Stalled host was found down](stalled-host-was-found-down.md)
 - [A `*` after a dot in a controller's name is no pattern](star-after-a-dot-matches-nothing.md)
-- [Two hosts that have both missed a growth take a revoked token](two-hosts-that-missed-a-growth-take-a-revoked-token.md)
 
 ### Clients
 
@@ -23,18 +22,14 @@
 - [Any deploy holds up a panel's reads of a slow controller](deploy-holds-up-a-panels-reads.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
 - [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
-- [A panel's held-up repeat overwrites the third identical write](late-repeat-undoes-a-third-write.md)
 - [A lost controller delays OPC UA's new nodes](lost-controller-delays-opcua-nodes.md)
 - [Whoever reaches the Modbus port or the broker may write](modbus-and-mqtt-writes-need-no-token.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
 - [MQTT devices get needless deaths in deploys and moves of seats](needless-deaths-of-mqtt-devices.md)
-- [A new `strings` setting misses open subscriptions](new-strings-setting-misses-subscribers.md)
 - [A panel's older write once replaced a confirmed setpoint](older-write-replaced-a-setpoint.md)
 - [The Machines panel calls old values live](page-calls-old-pictures-live.md)
 - [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
-- [A start that waits behind its client's own stop follows another client's](queued-start-follows-another-clients-stop.md)
-- [Three odd values are marked good](reference-is-exposed-as-its-address.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 - [Four stated targets are missed](stated-targets-are-missed.md)
 - [Subscriptions said good for seconds after outputs had ended](subscriptions-said-good-too-long.md)
@@ -44,27 +39,24 @@
 ### Deploys
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
-- [An OSRI or CTUD that a deploy adds fires at once](added-one-shot-fires-at-once.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
-- [A new variable starts with the value of one that was dropped](new-variable-gets-a-dropped-value.md)
 - [An old backup from an unfinished deploy is restored by position](old-backup-is-restored-by-position.md)
-- [A field of 0.8.0 follows a revision that the hosts ignore](old-field-follows-an-ignored-revision.md)
 - [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
+- [Planning a change of a large program takes a host past 256 MB](planning-a-large-change-passes-256-mb.md)
 - [Rare simulated histories that no fix has ended](rare-simulated-histories.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
-- [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
 - [After a rollback, an edit of the same lines is refused](rolled-back-change-needs-keep.md)
+- [A shutdown does not bind a server that boots later](shutdown-binds-no-server-that-boots-later.md)
 - [Every start waits for a former period](start-waits-for-a-former-period.md)
 - [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Devices and fields
 
-- [An axis on a stock device hears of no reboot](axis-misses-a-stock-drives-reboot.md)
 - [An adapter's count of latched edges was off by two for a moment](count-of-edges-was-off-by-two.md)
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
@@ -113,8 +105,6 @@
 
 ### Language
 
-- [An address that MEMCPY copies into an integer is not seen](address-in-a-copied-structure-is-not-seen.md)
-- [Deploys keep the compilers memory](deploys-keep-the-compilers-memory.md)
 - [A DIV block keeps EnableOut set after a division by 0](division-by-zero-keeps-enable-out.md)
 - [`initial` is refused for a variable whose value nothing needs (partly open)](initial-refused-though-unread.md)
 - [Logix PID differs from some saved states](logix-pid-differs-from-some-saved-states.md)
@@ -129,10 +119,8 @@
 - [A host that has missed a sender's move takes the receiver, and stops it](host-that-missed-a-move-stops-a-receiver.md)
 - [A receiver comes back late after an outage](receiver-returns-late.md)
 - [A ring passes on a value that no scan had](ring-passes-on-a-rehearsed-value.md)
-- [A sender's first shorter period cuts its links](shorter-period-cuts-a-senders-links.md)
 - [Slow lanes get a fifth of the link](slow-lanes-get-a-fifth-of-the-link.md)
 - [A link's receiver stays on a host that is deaf to full packets](small-mtu-halts-a-receiver.md)
-- [A write message sends 0 after a restart](write-message-forgets-its-value.md)
 
 ### Starts and disks
 
@@ -142,7 +130,6 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
-- [A retained button that was forced stays on after a restart](forced-button-stays-on-after-a-restart.md)
 - [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
 - [A host does not start if its cache has no room for a program's code](full-cache-keeps-a-host-off.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
@@ -156,7 +143,6 @@
 - [A fault or a power cut leaves half a sliced run in retained values (partly open)](power-cut-leaves-half-a-run.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
 - [A shorter period hides a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
-- [A shutdown does not bind a server that boots later](shutdown-binds-no-server-that-boots-later.md)
 
 ### Status and history
 
@@ -164,6 +150,7 @@
 - [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
 - [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
+- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [Healing a rack takes minutes](healing-a-rack-takes-minutes.md)
 - [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
@@ -190,7 +177,6 @@
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
-- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
@@ -220,7 +206,6 @@
 - [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
 - [A primary whose port drops full packets wins against two sound standbys](small-mtu-stops-a-line.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
-- [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
 - [With no real-time priority, a stall begins a storm](stall-with-no-priority-begins-a-storm.md)
 - [A standby's or tie-breaker's death loses latched pulses](standbys-death-loses-pulses.md)
 - [A takeover of slow controllers makes them stale](takeover-makes-slow-controllers-stale.md)
@@ -233,7 +218,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 979
+## Closed: 996
 
 ### Access
 
@@ -314,6 +299,7 @@
 - [A token for one controller wrote a tag of another](token-pattern-with-dots.md)
 - [A token for one tag could write every variable of a PROGRAM of that name](token-writes-program-through-namesake.md)
 - [Tools went by an old description or an old key](tools-go-by-an-old-file.md)
+- [Two hosts that have both missed a growth take a revoked token](two-hosts-that-missed-a-growth-take-a-revoked-token.md)
 - [An upgraded plant had no id](upgraded-plant-has-no-id.md)
 
 ### Clients
@@ -342,6 +328,7 @@
 - [A large tag stayed `bad_tag` once there was room](large-tag-stays-bad.md)
 - [A `latch` input replayed old levels after a halt](latch-replays-edges-after-halt.md)
 - [A late repeat of a stop stops the controller again](late-repeat-of-a-stop.md)
+- [A panel's held-up repeat overwrites the third identical write](late-repeat-undoes-a-third-write.md)
 - [Two lost frames trip a line, since other lines' lost answers switch off its repeats](lost-answers-switch-repeats-off.md)
 - [Many exposed tags went stale on hosts that were short of CPU](many-tags-on-busy-hosts.md)
 - [`vplc write` took `-inf` for an option](minus-inf-taken-for-option.md)
@@ -371,6 +358,7 @@
 - [A new global takes a panel's stop](new-global-takes-a-short-name.md)
 - [A deploy of another list of tags makes MQTT drop a slow controller's stops](new-list-makes-mqtt-drop-a-stop.md)
 - [A panel's older write replaces a later one after a new run, or at another address](new-run-forgets-panels-writes.md)
+- [A new `strings` setting misses open subscriptions](new-strings-setting-misses-subscribers.md)
 - [A tag that had just been born refused MQTT commands](newborn-tag-refuses-commands.md)
 - [A tag leads to the member of a structure that is named like its PROGRAM](one-name-for-two-variables.md)
 - [A crashed client's subscriptions locked out all others](opcua-crashed-client-keeps-subscriptions.md)
@@ -404,8 +392,10 @@
 - [A press or a force is made after its client has given it up](press-or-force-is-made-after-its-client-gave-up.md)
 - [Presses of several clients fail every deploy](presses-starve-a-deploy.md)
 - [A pulse stayed on if its end came with a bad value](pulse-with-bad-value-stays-on.md)
+- [A start that waits behind its client's own stop follows another client's](queued-start-follows-another-clients-stop.md)
 - [Readers blind the panels](readers-blind-the-panels.md)
 - [`a <= Level` and `Level >= a` differ for a REAL](real-comparison-depends-on-side.md)
+- [Three odd values are marked good](reference-is-exposed-as-its-address.md)
 - [An MQTT command went on after its first write was refused](refused-command-goes-on.md)
 - [A panel's refused setpoint was refused again and again](refused-setpoint-is-refused-again.md)
 - [A removed output stays on within a wider one](removed-output-stays-on.md)
@@ -444,7 +434,9 @@
 
 - [A device that a deploy adds loses its `word_order`](added-device-loses-its-word-order.md)
 - [Adding a host ended the run of every stopped controller](added-host-ends-stopped-run.md)
+- [An OSRI or CTUD that a deploy adds fires at once](added-one-shot-fires-at-once.md)
 - [An address in a `DWORD` overwrites another variable after a deploy](address-in-an-integer.md)
+- [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
 - [Axes go on after a time with no scan](axes-go-on-after-a-gap.md)
 - [An axis relies on inputs that have no address](axis-reads-inputs-with-no-address.md)
 - [`vplc backup --all` saved an old plant with status 0, and nothing at all without etcd](backup-all-goes-by-the-archive-alone.md)
@@ -481,6 +473,7 @@
 - [A deploy to a controller that only waits gives up half a run](deploy-in-a-wait-gives-up-a-run.md)
 - [A deploy exits with 0, though the host that would start the controller lacks it](deploy-is-not-on-the-members-disks.md)
 - [A deploy with no etcd reached only one machine](deploy-without-etcd-splits-hosts.md)
+- [Deploys keep the compiler's memory](deploys-keep-the-compilers-memory.md)
 - [An element follows the wrong one of two names of its index](element-follows-the-wrong-name.md)
 - [A replacement that is set up as new can lose a deploy](empty-folder-passes-for-new.md)
 - [A new instance that its owner's `FB_init` enters in a list never runs](entered-instance-never-runs.md)
@@ -558,12 +551,14 @@
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
 - [A new period delays a slow task](new-period-delays-a-slow-task.md)
 - [After `operate.token` was replaced, hosts with no gcc exited while etcd was down](new-token-voids-the-hosts-code.md)
+- [A new variable starts with the value of one that was dropped](new-variable-gets-a-dropped-value.md)
 - [After the roll, no backup succeeds beside event tasks whose runs overlap](no-backup-beside-overlapping-events.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [A command of the earlier release took a committed plant back to the old rules](old-command-lowers-the-level.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
 - [A deploy of the earlier release could be recorded and never finished](old-deploy-cannot-be-finished.md)
+- [A field of 0.8.0 follows a revision that the hosts ignore](old-field-follows-an-ignored-revision.md)
 - [Going back to files started the first day's program](old-files-replace-a-deployed-program.md)
 - [An old data folder does not catch up after lost revisions](old-folder-refuses-a-new-line.md)
 - [Amendments from before a rebuild take a controller off its hosts](old-healing-evicts-a-rebuilt-controller.md)
@@ -632,6 +627,7 @@
 - [A revision's number that was given out again ran the old program](reused-revision-number.md)
 - [Revisions that were put back made hosts give up the newest state, or blocked every deploy](revisions-put-back-set-a-state-aside.md)
 - [A revocation during the holder's deploy left one host on a void revision](revocation-during-a-deploy.md)
+- [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
 - [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
 - [After a recovery, a rollback undoes two deploys and names one](rollback-goes-to-a-namesake.md)
@@ -677,6 +673,7 @@
 ### Devices and fields
 
 - [Nothing proves an adapter's outputs, or the age of its inputs](adapters-outputs-are-unproven.md)
+- [An axis on a stock device hears of no reboot](axis-misses-a-stock-drives-reboot.md)
 - [An output number gets a value that neither of its two writers wrote](bit-test-mixes-two-writers-numbers.md)
 - [A busy port 2222 trips another controller's devices](busy-port-stalls-other-devices.md)
 - [Two changes of primary in a row trip a device](changes-of-primary-use-up-a-watchdog.md)
@@ -826,7 +823,7 @@
 - [A TwinCAT network of 50 boxes is refused](a-twincat-network-of-50-boxes-is-refused.md)
 - [An add-on instruction runs on after its fault](add-on-runs-on-after-its-fault.md)
 - [An address in a block's integer input leads to another variable](address-in-a-blocks-input.md)
-- [Variables move under an address in an integer, unasked](address-reaches-an-integer-unseen.md)
+- [An address that MEMCPY copies into an integer is not seen](address-in-a-copied-structure-is-not-seen.md)
 - [An enumeration hid a variable](an-enumeration-hid-a-variable.md)
 - [An unwired Logix input keeps its saved value](an-unwired-logix-input-keeps-its-saved-value.md)
 - [An encoder that the program declares absolute forgets its wraps](assigned-absolute-encoder-forgets-its-wraps.md)
@@ -962,10 +959,12 @@
 - [A ring faults in a rehearsal](ring-faults-in-a-rehearsal.md)
 - [A ring of links started motors on old values](ring-starts-on-old-values.md)
 - [A ring started, halted and started again](ring-starts-twice.md)
+- [A sender's first shorter period cuts its links](shorter-period-cuts-a-senders-links.md)
 - [Takeover resends whole links](takeover-resends-whole-links.md)
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
 - [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 - [A wired output member hid values of the variables within it](wired-output-hides-its-variables.md)
+- [A write message sends 0 after a restart, and before it has run](write-message-forgets-its-value.md)
 - [A write message that goes nowhere gets no warning](write-message-to-nowhere.md)
 
 ### Starts and disks
@@ -999,6 +998,7 @@
 - [A fault reached the disks up to 0.6 s late](fault-is-saved-late.md)
 - [The resume of a fault sets `LOST_SCANS()` to 0](fault-resume-forgets-lost-scans.md)
 - [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
+- [A retained button that was forced stays on after a restart](forced-button-stays-on-after-a-restart.md)
 - [A forced resume succeeded, and the program never ran](forced-resume-beside-a-doubted-log.md)
 - [A force is gone after a shutdown or a new run, and the machine runs](forces-vanish-at-a-start.md)
 - [Another plant's disk brought its program and its tokens](foreign-disk-brings-more-than-its-log.md)
@@ -1167,6 +1167,7 @@
 - [A further input reads 0 after an online change](further-input-reads-zero.md)
 - [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A controller was `lost` while its heir was about to take over](heir-passes-for-lost.md)
+- [A record that was held back made the outputs late](held-record-delays-the-outputs.md)
 - [Host needs both cards to start](host-needs-both-cards-to-start.md)
 - [A host that has missed a move takes the tie-breaker away](host-that-missed-a-move-takes-the-vote.md)
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)
@@ -1220,6 +1221,7 @@
 - [The input of a silent coupler is shown as good](silent-input-is-held.md)
 - [`vplc simulate` crashed on one seed](simulator-crashes-on-a-posted-call.md)
 - [Slow card paces both networks](slow-card-paces-both-networks.md)
+- [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
 - [A stall can refuse a sound start, setpoint, drain or reset](stall-refuses-sound-commands.md)
 - [A stall within a long watchdog steps a drive's target](stall-steps-a-target.md)
 - [A standby that could not reach the couplers counted as protection](standby-cut-from-couplers.md)
