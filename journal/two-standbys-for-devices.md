@@ -37,6 +37,11 @@ The obstacle was racks. Three copies in three racks leave the witness beside a c
 The fourth seat stays the witness when a copy dies, so a death causes no fill. The controller has one standby until the host is back or healed.
 Two hosts that die at once stop it in three pairs of six, as before: now those with the witness.
 
+## Seats must not depend on the rules
+
+The first version placed every such controller anew under the rules of 0.9. A roll from 0.8.0 on four hosts then showed the flaw: a command reads the file of a plant with no revision by the newest rules, so it counted on other seats and standbys than the hosts had.
+Now a controller with no `standbys` key has the seats that 0.8.0 gave it, and its spare gets the copy. A deploy ranks them so that the witness has a rack of its own. Only a stated `standbys = 2`, which no earlier rules accept, chooses other seats, and `vplc generate` writes it.
+
 ## What assumed one standby
 
 - Only the first standby could get the controller for reaching more devices. Now either can. Taking whichever answered first often cost a second move, to the better ranked one, so the second waits a fifth of a period.

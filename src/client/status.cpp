@@ -409,7 +409,11 @@ State state_of(RunState state) {
 std::uint32_t standbys_wanted(const plant::Controller& controller,
                               const replica::SeatStatus& primary) {
   const bool witness_takes_third_seat = primary.witnesses != 0 && controller.seats.size() <= 3;
-  return std::min(plant::usual_standbys(controller), witness_takes_third_seat ? 1U : 2U);
+  // The file of a plant with no revision is read by the newest rules, which its hosts may lack.
+  const bool is_too_early =
+      plant::has_seat_for_tie_breaker(controller) && primary.level < Level::k0_9;
+  return std::min(plant::usual_standbys(controller),
+                  witness_takes_third_seat || is_too_early ? 1U : 2U);
 }
 
 std::vector<std::uint32_t> with_partners(const plant::Plant& plant,

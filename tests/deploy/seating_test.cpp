@@ -157,10 +157,11 @@ TEST(Seating, ASecondStandbyForStockDevicesEndsNoRunAndLeavesTheTieBreakerARack)
 }
 
 TEST(Seating, ASecondStandbyForStockDevicesGetsASeatBesideAWitness) {
-  Site site(kWitness + describe("abcd", "standbys = 1\n" + kDevice));
+  Site site(kWitness + describe("abcd", kDevice));
   const Names before = site.line.preferred();
   ASSERT_EQ(before.size(), 3);
-  EXPECT_THAT(site.deploy(kWitness + describe("abcd", kDevice)).rebuilt, IsEmpty());
+  EXPECT_THAT(site.deploy(kWitness + describe("abcd", "standbys = 2\n" + kDevice)).rebuilt,
+              IsEmpty());
   EXPECT_THAT(site.line.preferred(), ElementsAre(before[0], before[1], testing::_, "w"));
 }
 

@@ -112,6 +112,7 @@ class Machine:
 class StockLine(PlantCase):
     """`motor` is served by pymodbus, and `valves` by libmodbus, which has `spare_ports` more."""
 
+    machine_names = HOSTS
     period_ms = 50
     # No stall of a busy machine is as long.
     watchdog_ms = 20_000
@@ -135,7 +136,8 @@ class StockLine(PlantCase):
     def move_into(self, folder):
         self.folder, self.plant = folder, folder / "plant.toml"
         self.plant.write_text("".join(
-            f'[[host]]\nname = "{host}"\naddress = "198.18.0.{host[-1]}:4100"\n' for host in HOSTS
+            f'[[host]]\nname = "{host}"\naddress = "198.18.0.{host[-1]}:4100"\n'
+            for host in self.machine_names
         ) + self.describe_controllers())
         (folder / "line.st").write_text(PROGRAM)
         return f"namespaces of {os.getpid()}"
@@ -146,7 +148,7 @@ class StockLine(PlantCase):
                        "address add 198.18.0.100/24 dev plant")
         self.switch.plug("io-cabinet", "io", self.cabinet, DEVICES_IP)
         self.switch.plug("io2-cabinet", "io2", self.cabinet, SECOND_IP)
-        self.machines = {host: Machine(self) for host in HOSTS}
+        self.machines = {host: Machine(self) for host in self.machine_names}
         for host, machine in self.machines.items():
             for network, name in enumerate(("plant", "io", "io2")):
                 self.switch.plug(f"{name}-{host}", name, machine, f"198.18.{network}.{host[-1]}")
@@ -159,7 +161,7 @@ class StockLine(PlantCase):
         self.run_vplc("check", self.plant)
         self.logs, self.hosts = {}, {}
         self.start_devices()
-        for host in HOSTS:
+        for host in self.machine_names:
             self.start_host(host)
         self.wait_until_whole()
 

@@ -105,6 +105,25 @@ TEST_F(DirectDevices, HaveTwoStandbysWithFourHostsUnlessTheRulesAreEarlier) {
   EXPECT_THAT([&] { standbys(6, "standbys = 2", Level::k0_8); }, refuses("needs level 0.9"));
 }
 
+TEST_F(DirectDevices, HaveTheSameSeatsUnderAllRules) {
+  std::string text;
+  for (int i = 1; i <= 9; ++i) {
+    text += fmt::format("[[host]]\nname = 'h{0}'\naddress = '127.0.0.{0}:4000'\nrack = 'r{1}'\n", i,
+                        i % 3);
+  }
+  for (const std::string witness : {"", "witness = true\n"}) {
+    for (const char* name : {"press", "oven", "mixer", "belt", "saw", "lift"}) {
+      const auto seats = [&](Level rules) {
+        return load_text("plant.toml", text + witness + controller("", name) + device(),
+                         every_controller, resolve_by_system, rules)
+            .controllers[0]
+            .seats;
+      };
+      EXPECT_EQ(seats(Level::k0_9), seats(Level::k0_8)) << witness << name;
+    }
+  }
+}
+
 TEST_F(DirectDevices, HaveTheirTieBreakerInARackOfItsOwn) {
   const Plant plant = generated({.hosts = 10, .controllers = "10ms=40", .io = IoKind::enip});
   for (const Controller& each : plant.controllers) {

@@ -145,3 +145,34 @@ class RollingUpgrade(TwoReleases, AdapterLine):
                       for row in rows if row["event"] == "applied"]
             self.assertGreater(len(set(counts)), 100, coupler)
             self.assertEqual([pair for pair in itertools.pairwise(counts) if pair[0] > pair[1]], [])
+
+
+class SecondStandby(TwoReleases, StockLine):
+    """On four hosts, the deploy after the commit gives `line` a second standby."""
+
+    machine_names = (*HOSTS, "host4")
+
+    def setUp(self):
+        with with_release():
+            super().setUp()
+            self.reset_motor()
+
+    def start_host(self, host):
+        self.format_once(self.plant, host)
+        self.launch(RELEASED, host)
+
+    def words_for(self, program, kind, name):
+        return [*self.machines[name].enter, *super().words_for(program, kind, name)]
+
+    def test_it_comes_with_no_stop(self):
+        first = {device: len(log()) - 1 for device, log in self.logs.items()}
+        self.roll(VPLC, *self.machine_names)
+        self.commit()
+        self.assertEqual(self.status_of("line")["standbys_wanted"], 1)
+        self.assertIn("controller line: standbys = 2", self.run_vplc("deploy", self.plant).stdout)
+        self.wait_for(lambda: len(self.status_of("line")["standbys"]) == 2, "two standbys")
+        self.roll(VPLC, *self.machine_names)
+        self.end(self.status_of("line")["primary"], by=signal.SIGKILL)
+        self.wait_for_scans()
+        for device, log in self.logs.items():
+            self.assertEqual(disorder_in(log()[first[device]:]), [], device)

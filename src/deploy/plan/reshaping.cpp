@@ -195,20 +195,14 @@ class Planner {
     hosts.resize(std::min(hosts.size(), fresh.seats.size()));
     Placement ranked{hosts};
     if (fresh.pinned.empty()) part_racks(ranked, 1);
-    const bool is_new_group =
-        fresh.pinned.empty() && (hosts != had || gains_tie_breakers_seat(controller));
-    if (is_new_group && controller.standbys > 1) part_racks(ranked, 2);
+    if (fresh.pinned.empty() && controller.standbys > 1 && hosts != had) part_racks(ranked, 2);
     hosts = with_witness(controller, ranked.preferred());
-    if (is_new_group) hosts = arranged(plant::set_tie_breaker_apart, controller, hosts);
+    if (fresh.pinned.empty() && plant::has_seat_for_tie_breaker(controller))
+      hosts = arranged(plant::set_tie_breaker_apart, controller, hosts);
     Placement next = timed(controller, arrived_at(old, hosts), fresh);
     if (!keeps_hosts(old, hosts)) plan_.reseated.push_back(controller.name);
     note_hosts(controller.name, old, next);
     return next;
-  }
-
-  [[nodiscard]] bool gains_tie_breakers_seat(const plant::Controller& controller) const {
-    return plant::has_seat_for_tie_breaker(controller) &&
-           !plant::has_seat_for_tie_breaker(*old_controllers_.at(controller.name));
   }
 
   [[nodiscard]] Names with_witness(const plant::Controller& controller, const Names& names) const {

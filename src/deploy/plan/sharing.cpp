@@ -173,9 +173,9 @@ class Sharing {
                      std::ranges::find(hosts, controller.seats[kPrimary]));
     }
     if (plant::usual_standbys(controller) > 1) keep_third_rack(controller, hosts, taker);
-    Hosts parted = hosts;
-    plant::set_tie_breaker_apart(plant_, controller, parted);
-    if (parted[place] == taker) hosts = parted;
+    // The next deploy would rank them so anyway.
+    plant::set_tie_breaker_apart(plant_, controller, hosts);
+    if (hosts[place] != taker) return false;
     std::vector<std::string> names;
     for (const std::uint32_t host : hosts) names.push_back(plant_.hosts[host].name);
     move.placement.prefer(names);

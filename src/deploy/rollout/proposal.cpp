@@ -137,7 +137,8 @@ Revision with_description(Revision revision, const plant::Plant& local, const st
     revision.seats_unchecked = true;  // So the hosts compare for themselves.
   }
   if (revision.description.empty()) revision.description = text;
-  const plant::Plant plant = read_beside(local, revision.description, plant::seated_on({}));
+  const plant::Plant plant =
+      read_beside(local, revision.description, plant::seated_on({}), revision.rules);
   for (const plant::Controller& controller : plant.controllers) {
     revision.placements[controller.name] = placement_of(plant, controller);
   }

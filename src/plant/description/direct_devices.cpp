@@ -16,14 +16,15 @@ void check_direct(const Value& where, const Table& table, Controller& controller
     model->require_rules(controller.dialect.rules, Level::k0_8);
   const std::size_t hosts = plant.hosts.size();
   const std::size_t seats = controller.pinned ? controller.seats.size() : hosts;
-  if (controller.standbys > 1 && (plant.rules < Level::k0_9 || seats < kMostSeatsWithDevices)) {
-    if (const auto count = table.find("standbys")) {
-      count->require_rules(plant.rules, Level::k0_9);
+  if (const auto count = table.find("standbys"); !count) {
+    controller.standbys = std::min(controller.standbys, 1U);
+  } else if (controller.standbys > 1) {
+    count->require_rules(plant.rules, Level::k0_9);
+    if (seats < kMostSeatsWithDevices) {
       count->refuse(
           "a controller that drives its devices itself needs four hosts for two standbys, since "
           "one host is its tie-breaker. Give it a fourth host, or leave this key out");
     }
-    controller.standbys = 1;
   }
   const bool has_spare = plant.rules >= Level::k0_8;
   if (controller.standbys == 0 || seats == 3 ||
@@ -36,6 +37,13 @@ void check_direct(const Value& where, const Table& table, Controller& controller
                   hosts < 3   ? "Add a host, or set 'standbys = 0'"
                   : has_spare ? "Name so many in 'hosts', or leave that key out"
                               : "Name three in 'hosts'"));
+}
+
+void give_spare_seat_a_standby(const Plant& plant, Controller& controller) {
+  const auto keeps_copies = [&](std::uint32_t host) { return !plant.hosts[host].witness; };
+  if (plant.rules >= Level::k0_9 && controller.seats.size() == kMostSeatsWithDevices &&
+      std::ranges::count_if(controller.seats, keeps_copies) > 2)
+    controller.standbys = 2;
 }
 
 void check_direct_addresses(const Plant& plant) {

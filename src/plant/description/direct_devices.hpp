@@ -10,6 +10,11 @@ namespace vplc::plant {
 void check_direct(const Value& where, const Table& table, Controller& controller,
                   const Plant& plant);
 
+/// For such a controller with no `standbys` key, once it has been seated as if with one standby. So
+/// its seats are the same under all rules, and a command that reads the file of a plant with no
+/// revision finds those that its hosts have.
+void give_spare_seat_a_standby(const Plant& plant, Controller& controller);
+
 /// Throws InputError if another controller uses the address of such a device too.
 void check_direct_addresses(const Plant& plant);
 

@@ -182,6 +182,8 @@ class Reader {
     check_enip_addresses(plant_);
     check_profinet_stations(plant_);
     assign_seats(plant_, partners_);
+    for (const std::size_t index : direct_by_default_)
+      give_spare_seat_a_standby(plant_, plant_.controllers[index]);
     return std::move(plant_);
   }
 
@@ -275,6 +277,8 @@ class Reader {
         period.refuse("stock devices need a period of 1ms or more: put them behind a coupler");
     }
     if (controller.io.is_direct()) check_direct(value, table, controller, plant_);
+    if (controller.io.is_direct() && !table.find("standbys"))
+      direct_by_default_.push_back(plant_.controllers.size());
     read_model(table, controller);
     // With no I/O a witness decides who is primary, and no rack may take it and a copy too.
     if (controller.io.couplers.empty() && !table.find("standbys") && racks_.size() < 4) {
@@ -399,6 +403,8 @@ class Reader {
   std::set<std::string> racks_;
   LinkReader links_;
   Partners partners_ = Partners::four;
+  /// The controllers with stock devices and no `standbys` key.
+  std::vector<std::size_t> direct_by_default_;
   Plant plant_;
 };
 

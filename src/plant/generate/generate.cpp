@@ -184,7 +184,9 @@ class Writer {
         lines_ ? InterlockedLines::kFiles : "");
     add("scan_cost = \"{}\"\nscan_bytes = {}\n", format_duration(controller.scan_cost),
         controller.scan_bytes);
-    if (options_.standbys != kDefaultStandbys) add("standbys = {}\n", options_.standbys);
+    // With stock devices, a stated second standby gets the seats that suit it best.
+    if (options_.standbys != kDefaultStandbys || (stock_ && options_.hosts > StockIo::kHosts))
+      add("standbys = {}\n", options_.standbys);
     if (stock_) {
       text_ += stock_->keys_of(controller);
     } else {
