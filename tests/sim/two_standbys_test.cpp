@@ -89,6 +89,20 @@ TEST(TwoStandbys, ThePrimaryMayDieWhileAStandbyLags) {
   EXPECT_LE(gap, 3);
 }
 
+/// A Line's end checks that no output goes back.
+TEST(TwoStandbys, OneStandbysWordGivesNoLease) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Line line = line_in(kLayouts[0], seed);
+    World& world = line.world;
+    // The primary clears scans with one standby. The other lacks them, and wins the tie-breaker.
+    const std::uint32_t other = 1 + seed % 2;
+    world.cut(world.around(bit(other) | bit(3)), 1s);
+    world.host(other).freeze(kPeriod * 7 / 2);
+    world.run_for(20 * kPeriod);
+    EXPECT_EQ(line.device(kValve).log.back().host, other) << "seed " << seed;
+  }
+}
+
 TEST(TwoStandbys, TheSecondGetsTheControllerIfOnlyItReachesTheDevices) {
   const double gap = in_each_layout([](Line& line, const Racks&, std::uint64_t) {
     line.cut_from_devices(bit(0) | bit(1));
