@@ -55,9 +55,12 @@ Only a record elsewhere can show that. Fields and desks are not there in every p
 | Note each run in etcd | Not built. A start of 3,000 controllers would write as many keys, and a copy from within a run would pass |
 | Note the date of the newest state | Not built. A clock that is set back would disown sound disks |
 | Each host notes its log's id, generation and length | Built. An older copy then counts as a lost disk, for which all rules exist |
-| The same in a folder of revisions | Not built. That is on the hosts' own machine |
+| The same in a folder of revisions | Tried. The packaged hosts may not write there |
+| The same in each host's cache folder | Built later. It needs no etcd, and shows data folders that are restored from a copy, or a snapshot of their volume alone |
 
-etcd keeps each write until it is compacted, so a plant makes five a minute at most: about 1 MB a day. A start costs one more request, and none if etcd is known to be down.
+etcd keeps each write until it is compacted, so a plant makes five a minute at most: about 1 MB a day. A start costs one more request, and none if etcd is known to be down. The note in the cache is one small file, which is replaced every 10 s at most, and never synced: an older note only shows less.
+
+**Nothing can show a snapshot of all machines.** A plant with no etcd has all its hosts on one machine. Take its snapshot at time T. In one history the site then loses power. In the other a write follows, the site loses power, and the snapshot is put back. Every file is then the same in both, with its inode and times. Couplers that have lost power know nothing, and the calendar shows only an outage, which may be of any length. The write's value exists nowhere, so no rule brings it back. A rule could only doubt every start, and then no plant would come back from a power cut by itself. A client that remembers its write is no witness either, since a start cannot wait for it.
 
 ## A restart with no operator
 

@@ -38,7 +38,7 @@ The first suspects were cycles and periods. They were wrong: the rule compares o
 
 | Way | Verdict |
 |---|---|
-| A new run: a resume, a restart or a rebuilt controller | **Reproduced.** The ledger's note of the last write is on no disk. The same check saw a deploy rebuild a controller that only seemed halted, and a write waits a second for a primary. So this is the likely one, but nothing proves that |
+| A new run: a resume, a restart or a rebuilt controller | **Reproduced.** The ledger's note of the last write is on no disk. The same check saw a deploy rebuild a controller that only seemed halted, and a write waits a second for a primary. [A later sweep](bugs/older-write-replaced-a-setpoint.md) found no other way |
 | One value at two addresses, as a word and one of its bits | **Reproduced.** The table goes by address |
 | The primary's calendar is set back between its offer and the write | Found by reading. The panel's last answer then seems later by the step |
 | A takeover, a move, a fresh copy, a full table, a scan that faults | Each already stands for a change of everything |

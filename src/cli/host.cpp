@@ -189,7 +189,7 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
   options.allow_stand_ins = true;
   options.stopped_by = installer.first_stops();
   // No line should wait twice for an etcd that is down.
-  if (installer.trouble().empty()) options.log_reached = deploy::noted_position(plant, host_name);
+  options.log_reached = deploy::noted_position(plant, host_name, installer.trouble().empty());
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
   const os::BackgroundLog writer;

@@ -74,12 +74,17 @@ std::vector<Series> series_in(std::span<const Metric> metrics) {
   return all;
 }
 
-/// A pulse has both its values in the part in which it begins.
-std::vector<std::vector<Metric>> parts_of(std::span<const Metric> metrics) {
+/// A pulse has both its values in the part in which it begins. A number's stop value is never left
+/// out: if the next part is not made, the machine only stays stopped. A slow task may miss it, so
+/// such a tag is left in `brief`.
+std::vector<std::vector<Metric>> parts_of(std::span<const Metric> metrics,
+                                          const plant::Exposed*& brief) {
   struct Flag {
     std::string rest;
     bool is_pressed = false;
     std::optional<std::size_t> rests_in;
+    /// Of a number: the part in which it last got its stop value.
+    std::optional<std::size_t> stops_in;
   };
   std::map<const plant::Exposed*, Flag> flags;
   for (const Metric& each : metrics)
@@ -93,8 +98,14 @@ std::vector<std::vector<Metric>> parts_of(std::span<const Metric> metrics) {
       has_pulse_ended |= !presses;
       continue;
     }
-    if (std::exchange(has_pulse_ended, false) || (presses && flag.rests_in == parts.size()))
+    const bool stops = !is_bool(metric.value) &&
+                       Series{metric.tag, metric.elementary, {metric.value}}.is_stop(metric.value);
+    const bool ends_a_stop = !stops && flag.stops_in == parts.size();
+    if (ends_a_stop) brief = metric.tag;
+    if (std::exchange(has_pulse_ended, false) || (presses && flag.rests_in == parts.size()) ||
+        ends_a_stop)
       parts.emplace_back();
+    if (stops) flag.stops_in = parts.size();
     parts.back().push_back(metric);
     if (presses) {
       parts.back().push_back({metric.tag, flag.rest});
@@ -130,8 +141,10 @@ Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> met
 std::vector<Errand> errands_for(const stream::ExposedWrite& blank,
                                 std::span<const Metric> metrics) {
   std::vector<Errand> errands;
-  for (const std::vector<Metric>& part : parts_of(metrics))
+  const plant::Exposed* brief = nullptr;
+  for (const std::vector<Metric>& part : parts_of(metrics, brief))
     errands.push_back(errand_for(blank, part));
+  if (errands.front().cut_short == nullptr) errands.front().cut_short = brief;
   const auto has_stop = [](const Errand& each) { return !each.stops_alone.assignments.empty(); };
   const bool stops =
       std::ranges::all_of(errands, &Errand::stops) && std::ranges::any_of(errands, has_stop);

@@ -31,7 +31,7 @@ struct Errand {
   bool only_sets = false;
   /// It is not the first of its command.
   bool follows = false;
-  /// A tag of which some values are not made, or null.
+  /// A tag of which the program may miss some values, or null.
   const plant::Exposed* cut_short = nullptr;
 };
 

@@ -174,7 +174,7 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
     for (const Errand& errand : errands) {
       if (errand.cut_short == nullptr) continue;
       refused_(errand.cut_short->name.full(),
-               "it has several values in one write, so not all are made. The tag gets the last. "
+               "it has several values in one write, so the program may miss all but the last. "
                "Send the others as commands of their own");
     }
     errands_.add(std::move(errands), os::now());

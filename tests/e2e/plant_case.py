@@ -51,6 +51,8 @@ class PlantCase(unittest.TestCase):
     looks = 0
     ends_of_logs = ""
     device_log_folder: str | None = None
+    # Otherwise a disk that a test puts back is a snapshot of its machine, which nothing shows.
+    keeps_notes_of_disks = False
 
     def run(self, result=None):
         """A test that fails shows the plant's logs, since its folder is gone by then."""
@@ -172,6 +174,9 @@ class PlantCase(unittest.TestCase):
             self.format_once(*words[1:])
         for handle in self.dying:
             self.assertTrue(select.select([handle], [], [], PATIENCE_SECONDS)[0], "a killed host")
+        if words[0] in ("host", "up") and not self.keeps_notes_of_disks:
+            for note in (pathlib.Path(words[1]).parent / "cache").glob("disk-of-*"):
+                note.unlink(missing_ok=True)
         with open(self.folder / log_name, "a") as log, open(self.folder / "output.log", "a") as out:
             process = Process([program, *words], stdout=out, stderr=log)
         self.addCleanup(process.wait)

@@ -82,6 +82,12 @@ TEST(Errand, WhatFollowsAPulseIsAnotherWrite) {
               ElementsAre("Load=TRUE Jog=TRUE then Load=FALSE ", "Halt=TRUE "));
 }
 
+TEST(Errand, WhatFollowsANumbersStopValueIsAnotherWrite) {
+  const std::vector<Metric> metrics{{&kSpeed, "3"}, {&kSpeed, "0"}, {&kSpeed, "0"}, {&kSpeed, "5"}};
+  EXPECT_THAT(writes_of(metrics), ElementsAre("Speed=0 ", "Speed=5 "));
+  EXPECT_EQ(command({{&kSpeed, "0"}, {&kSpeed, "5"}}).front().cut_short, &kSpeed);
+}
+
 TEST(Errands, AStopCancelsNoPressOfItsOwnCommandWhichEndsIfItsFirstWriteFails) {
   Errands errands;
   errands.add(command({{&kJog, "TRUE"}, {&kJog, "FALSE"}, {&kRun, "FALSE"}}),

@@ -130,3 +130,14 @@ class CutShortTest(PulseCase):
 
         self.wait_for(is_cut_short, "a stop within the first press")
         self.assertEqual(self.read("line", "Presses"), self.starts)
+
+
+class CommandWordTest(PulseCase):
+    program = (PROGRAM.replace("T#1s", "T#50ms").replace("Count, Limit1,", "Count, Limit1, Word1,")
+               .replace("Seen := Speed;", "Seen := Speed; IF Word1 = 2 THEN Limit1 := 9; END_IF;"))
+    jog = '[[expose]]\ntag = "line.Word1"\nwritable = true\nstop_value = 2\n'
+
+    def test_the_program_sees_a_stop_value_that_its_command_takes_back(self):
+        self.send(*({"name": "Word1", "int_value": value} for value in (2, 0)))
+        self.settle(4)
+        self.assertEqual([self.value("Limit1"), self.value("Word1")], ["9", "0"])

@@ -1,5 +1,6 @@
 // No disk can show that it has been put back to an older copy, nor can the others if all were. So
-// each host notes in etcd now and then how far its log has come. No start waits for that.
+// each host notes now and then how far its log has come: in etcd, and in its cache folder, which
+// shows a data folder that was put back without the rest of its machine. No start waits for that.
 #pragma once
 
 #include <thread>
@@ -9,8 +10,8 @@
 
 namespace vplc::deploy {
 
-/// The last note of that host. None without etcd, or if that does not answer.
-store::Position noted_position(const plant::Plant& plant, const std::string& host);
+/// The last note of that host that can be read, if any.
+store::Position noted_position(const plant::Plant& plant, const std::string& host, bool asks_etcd);
 
 /// Notes what `position` gives until the result ends, at first within seconds and then ever less
 /// often.

@@ -1,8 +1,11 @@
 """The order of several panels' setpoints."""
 
+import contextlib
+import re
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from calls.test_order import OrderCase
 
@@ -129,6 +132,30 @@ class SetpointsTest(OrderCase):
     def test_a_repeat_gets_past_a_cycle_with_no_pause(self):
         other = self.panel("host2", "102")
         self.get_past(lambda: self.is_made(other, setpoint(7)))
+
+    def hold_up_through(self, change):
+        """Older setpoints arrive one by one while `change` runs. Gives how many were made."""
+        held = [self.panel(f"host{n % 3 + 1}", "101") for n in range(24)]
+        self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
+
+        def arrive(n):
+            time.sleep(n * 0.06)
+            with held[n], contextlib.suppress(OSError):
+                return self.is_made(held[n], setpoint(1))
+
+        with ThreadPoolExecutor(len(held)) as pool:
+            made = pool.map(arrive, range(len(held)))
+            change()
+            return list(made).count(True)
+
+    def change_period(self, period):
+        text = self.plant.read_text()
+        self.rewrite_plant(re.sub(r'period = "\w+"', f'period = "{period}"', text))
+        self.run_vplc("deploy", self.plant)
+
+    def test_no_held_up_setpoint_is_made_at_any_moment_of_a_change_of_period(self):
+        for period in "200ms", "40ms":
+            self.assertEqual(self.hold_up_through(lambda: self.change_period(period)), 0, period)
 
     def test_a_stop_is_made_beside_a_refused_setpoint(self):
         block = struct.pack(">HHHBBHHBHH", 1, 0, 11, 1, 16, 0, 2, 4, 0, 1)

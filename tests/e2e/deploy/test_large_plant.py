@@ -3,7 +3,6 @@
 import base64
 import json
 import random
-import shutil
 import urllib.request
 
 from deploy.test_deploy import PROGRAM
@@ -69,7 +68,7 @@ class LargePlantTest(WithEtcd, PlantCase):
 
         self.etcd.kill()
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
-        shutil.rmtree(self.folder / "cache")
+        (self.folder / "cache").rename(self.folder / "old-cache")
         self.edit("far.st", 5)
         self.start("host", self.plant, "host2")
         self.status_of("far")

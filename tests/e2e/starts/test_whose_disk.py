@@ -90,6 +90,33 @@ class RebuildTest(HealingCase):
         self.assertEqual(self.read("steady", "Setpoint"), 222)
 
 
+class OldFoldersTest(HostsCase):
+    """There is no etcd, and only the data folders go back."""
+
+    keeps_notes_of_disks = True
+
+    def notes(self):
+        return {(self.folder / f"cache/disk-of-{host}").read_text() for host in "abc"}
+
+    def test_they_start_nothing(self):
+        self.wait_for(lambda: len(list(self.folder.glob("cache/disk-of-?"))) == 3, "the notes")
+        self.stop_hosts()
+        data = self.folder / "data"
+        copy = shutil.copytree(data, self.folder / "copy")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("stop", self.plant, "steady")
+        earlier = self.notes()
+        self.wait_for(lambda: len(self.notes() - earlier) == 3, "a note of each host")
+        self.stop_hosts()
+        shutil.rmtree(data)
+        shutil.move(copy, data)
+        self.start_hosts()
+        self.wait_for_state("lost")
+        refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
+        self.assertIn("--force", refused.stderr)
+
+
 class SnapshotTest(AlarmEtcdCase):
     def notes(self):
         request = {"key": b"/vplc/mill/disk/", "range_end": b"/vplc/mill/disk0"}
