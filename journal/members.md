@@ -95,7 +95,7 @@ Three renewals of the default load on d9bf515d, and three on 20de80ff, had no tr
 
 ## What is argued and not checked
 
-- An heir is named by its number. A former host that is cut off with a deposed primary goes on scanning, and could pass for the heir once a newcomer has its number and is the heir. It drops its copy at the first report that it gets, and numbers are used again only when all eight have been.
+- An heir is named by its number. A former host that is cut off with a deposed primary goes on scanning, and could pass for the heir once a newcomer has its number and is the heir. It drops its copy at the first report that it gets, and numbers are used again only when all eight have been. The simulator has since shown [what stops it](bugs/former-host-could-pass-for-the-heir.md).
 - A stamp is an epoch and a cycle, so a later run outranks what an earlier one left behind. The simulator cuts the power at random steps, and the model does not have that.
 
 ## What went wrong

@@ -275,6 +275,61 @@ TEST(Members, FormerOnesStartNothingFromTheirOldDisksAndLayouts) {
   EXPECT_EQ(site.value(), 2);
 }
 
+/// Voters know an heir only by its seat's number. So a former host may get their promise, but it
+/// cannot hold the scans that they have applied since.
+TEST(Members, AFormerOneDoesNotPassForTheHeirThatHasItsNumber) {
+  std::uint64_t claims = 0;
+  for (std::uint64_t seed = 1; seed <= seeds(12); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(kQuiet, {0, 1, 2, 3, 4}, seed);
+    World& world = site.world;
+    const auto host_at = [&](replica::SeatIndex seat) {
+      return world.layout()->controllers[0].host_at(seat);
+    };
+    const std::uint32_t deposed = world.primary(0).value();
+    const replica::SeatIndex number =
+        seed % 2 == 0 ? world.status(0).standby : world.status(0).second_standby;
+    const std::uint32_t former = host_at(number).value();
+    site.reseater.uninformed = bit(deposed) | bit(former);
+    Hosts others;
+    for (std::uint32_t host = 0; host < world.host_count(); ++host) {
+      if (has_bit(site.reseater.uninformed, host)) continue;
+      others.push_back(host);
+      world.cut(world.between_hosts(host, deposed), 1h);
+      world.cut(world.between_hosts(host, former), 1h);
+    }
+    world.cut(world.between_host_and_field(deposed), 1h);
+    const Duration back_at = world.now() + 20s;
+    world.cut(world.between_host_and_field(former), 20s);
+    while (host_at(number).value_or(former) == former) {
+      std::ranges::rotate(others, others.begin() + 1);
+      ASSERT_TRUE(site.reseater.move_to({others.begin(), others.begin() + 3}));
+    }
+    site.write(4711);
+    ASSERT_LT(world.now(), back_at - 1s);
+    world.run_for(back_at - world.now() - 200ms);
+    const bool has_copy = world.host(former).status(0).role == replica::Role::standby;
+    claims += has_copy ? 1 : 0;
+    site.crash({world.primary(0).value()});
+    // A takeover's commit names the newcomer as heir, and the first frame would clear that.
+    const std::uint64_t commits = world.auditor().count(Milestone::promised);
+    while (world.auditor().count(Milestone::promised) == commits && world.now() < back_at)
+      world.run_for(5us);
+    world.run_for(15us);
+    for (const std::uint32_t host : others) {
+      if (world.host(host).up()) world.host(host).freeze(500ms);
+    }
+    world.run_for(back_at - world.now());
+    site.crash({deposed});
+    const auto has_won = [&] {
+      return world.host(former).status(0).role == replica::Role::primary;
+    };
+    EXPECT_FALSE(world.run_until(has_won, 1s));
+    EXPECT_EQ(site.value(), 4711);
+  }
+  EXPECT_GT(claims, 0) << "no former host had a copy left to claim with";
+}
+
 TEST(Members, OneThatComesBackDoesNotStandInForTheOnlyDisk) {
   Site site(kQuiet, {0, 1});
   World& world = site.world;
