@@ -12,6 +12,8 @@ constexpr std::size_t kEntryHeaderBytes = sizeof(Life) + 1;
 constexpr Cycle kOldestAnswerCycles = 2;
 constexpr Duration kWitnessProbeInterval = 10ms;
 constexpr std::uint32_t kSilentWitnessProbes = 3;
+/// On a lossy network, the answer to a probe often stands in for that to a frame.
+constexpr std::uint32_t kCalmRounds = 100;
 constexpr std::uint32_t kLateProbesAtOnce = 8;
 constexpr Cycle kScansPerLateProbe = 16;
 
@@ -186,7 +188,8 @@ void Samples::forgive() {
   for (Witness& witness : witnesses_) witness.unanswered = 0;
 }
 
-void Samples::count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now) {
+void Samples::count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now,
+                         const Roster* steady) {
   bool answered = false;
   for (Sample& sample : segments_) {
     const bool counts = sample.present == 0 || (sample.present & couplers) != 0;
@@ -205,17 +208,34 @@ void Samples::count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed,
                            (context_.recovers(now) || !context_.services.spare_effort.ample());
   if (is_rationed && cycle % kScansPerLateProbe != 0) return;
   late_probes_ = std::min(late_probes_ + 1, kLateProbesAtOnce);
-  probe_witnesses(cycle, now);
+  // With no couplers the probes never end. But while all is well, a voter answers each scan's frame
+  // in any case, and the primary's own seat is there.
+  const CouplerSet voters = steady != nullptr ? steady->members() : 0;
+  if (voters == 0 || context_.segment_posts() != 0 ||
+      voters_heard_at(cycle - 1, *steady) != voters || context_.recovers(now) ||
+      context_.members.have_outgrown_layout())
+    calm_rounds_ = 0;
+  probe_witnesses(cycle, now, witnesses_among(voters));
 }
 
-void Samples::probe_witnesses(Cycle cycle, Instant now) {
+void Samples::probe_witnesses(Cycle cycle, Instant now, std::uint64_t answer_frames) {
   if (context_.other_seats() == 0 || now < next_witness_probe_) return;
   next_witness_probe_ = now + kWitnessProbeInterval;
+  calm_rounds_ = std::min(calm_rounds_ + 1, kCalmRounds);
   for (Witness& witness : witnesses_) {
+    if (witness.life != 0 && witness.unanswered > 0) calm_rounds_ = 0;
     if (witness.unanswered <= kSilentWitnessProbes) ++witness.unanswered;
     if (witness.unanswered > kSilentWitnessProbes) witness.life = 0;
   }
-  context_.probe(context_.witness_posts(), cycle);
+  const SeatIndex own = context_.spec.seat;
+  const bool is_calm =
+      answer_frames != 0 && calm_rounds_ == kCalmRounds && witnesses_[own].life != 0;
+  const std::uint64_t spared = is_calm ? answer_frames | bit(own) : 0;
+  if (is_calm && !has_bit(answer_frames, own)) {
+    witnesses_[own].unanswered = 0;
+    witnesses_[own].asked = cycle;
+  }
+  context_.probe(context_.witness_posts() & ~(spared << wire::kFirstWitness), cycle);
 }
 
 Roster Samples::propose(const Image& image, CouplerSet couplers, Cycle cycle,

@@ -28,11 +28,14 @@ class Samples {
   void forgive();
 
   /// Counts another scan in which the posts could have answered, and looks for a witness while
-  /// none of those `couplers` does.
-  void count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now);
+  /// none of those `couplers` does. `steady` is the roster, if that stays, has only witnesses, and
+  /// they needed no repeat.
+  void count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now,
+                  const Roster* steady);
 
-  /// Asks the witnesses to answer for this cycle, unless they have just been asked.
-  void probe_witnesses(Cycle cycle, Instant now);
+  /// Asks the witnesses to answer for this cycle, unless they have just been asked. While all is
+  /// calm, it leaves out its own seat and those that `answer_frames`.
+  void probe_witnesses(Cycle cycle, Instant now, std::uint64_t answer_frames = 0);
 
   /// The segments that have said that they applied this cycle.
   [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
@@ -152,6 +155,8 @@ class Samples {
   CouplerSet needed_to_start_ = 0;
   std::array<Witness, kMaxSeats> witnesses_{};
   Instant next_witness_probe_ = Instant::min();
+  /// Rounds of probes since a witness last missed anything, or the roster changed.
+  std::uint32_t calm_rounds_ = 0;
   /// Rounds of probes that late couplers have caused lately.
   std::uint32_t late_probes_ = 0;
 };

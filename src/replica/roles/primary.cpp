@@ -360,6 +360,7 @@ Turn Primary::scan() {
     members = usher_.next_members(has_unsaved_writes(), began);
   // Never twice in a row, or a lane that is always late would starve the slow tasks.
   hurried_ = !hurried_ && is_too_late_for_slices(copy_, began);
+  const bool had_to_repeat = copy_.releaser.retries() > 0;
   unsent_ =
       run_scan(copy_, clients_,
                {roster, final, is_idle, joining, secure_, members, hurried_, holds_outputs}, began);
@@ -370,7 +371,9 @@ Turn Primary::scan() {
   if (roster.members() != 0) copy_.lacks_first_voters = false;
 
   notifier_.on_scan(copy_.held, began);
-  copy_.samples.count_scan(edition.couplers | joining, copy_.held.cycle, missed, began);
+  const bool is_steady = edition.posts == 0 && !had_to_repeat && copy_.agreed == roster;
+  copy_.samples.count_scan(edition.couplers | joining, copy_.held.cycle, missed, began,
+                           is_steady ? &roster : nullptr);
   if (is_idle) context.probe(edition.posts | context.posts_of(roster.members()), copy_.held.cycle);
   const CouplerSet voting = joining | (roster.members() & kCouplerVoters);
   if (!clients_.empty() || (voting & ~edition.couplers) != 0) probe_undriven(voting);
