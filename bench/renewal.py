@@ -55,8 +55,9 @@ class Site:
         subprocess.run(
             [self.program, "generate", folder, *generate], check=True, capture_output=True
         )
-        # Stock devices come pinned to three hosts.
-        self.whole = re.sub(r"(?m)^hosts = .*\n", "", self.plant.read_text(encoding="utf-8"))
+        # Stock devices come with keys that need four hosts, and the plant begins with three.
+        text = self.plant.read_text(encoding="utf-8")
+        self.whole = re.sub(r"(?m)^(hosts|standbys) = .*\n", "", text)
         self.whole = scaled(self.whole, OWN_WATCHDOG, max(PERIOD_FACTORS))
         self.first_parts = re.split(r"(?m)^(?=\[\[controller\]\])", self.whole)
         self.unused = HOST_TABLE.findall(self.whole)

@@ -26,6 +26,9 @@ Each cell is the longest gap over 100 deaths of the primary, at random phases. R
 
 It costs one datagram a scan from 10 ms, and a second time in each period at which a stall moves the controller. Of 600 simulated stalls of 2 to 10 ms on a random host, 60 moved a controller with a period of 10 ms. At 2 ms, with no word, 35 stalls of the same share of a period did.
 
+On real processes, 120 adapters on four hosts had 1.48 to 1.50 at 10 ms and 1.22 to 1.23 at 100 ms in three of four drills each, with four kills in a drill. The others had 3.11 at 10 ms while all hosts stalled, and 1.51 at 100 ms.
+The gain is lost for a scan or three around a move: the standby waits for no word after any other message of its primary, and outputs that are returning to their usual time leave earlier than the word. That cost up to 1.54 in 5 of 1,600 simulated deaths, and 1.67 in a drill that replaced every host.
+
 ## A stall that ends during the claim
 
 With two standbys, a claimant took the old primary's late record into its claim. It then held a scan whose outputs nobody could send, and its own first scan was on time, so it waited for the old lease as in a handover.

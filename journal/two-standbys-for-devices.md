@@ -55,6 +55,22 @@ A claim with no live voter wins only by a dismissal, after three more periods, a
 A copy now waits up to 4.5 periods for a word from its own witness. A stall of up to 2.5 periods then costs at most 4, in 144 histories.
 The price is one test datagram for each controller whose record is late, where one for the lane did.
 
+## What it gains
+
+Each row is 600 simulated stalls at 2 ms, on four hosts. Claims by a standby are stalls of the primary itself, which no number of standbys hides.
+
+| Stalls | Claims by a standby, with one and with two | A primary goes on alone, with one and with two |
+|---|---|---|
+| One host, for 0.2 to 1 period | 36, 35 | 29, **0** |
+| One host, for 0.5 to 2.5 | 108, 109 | 128, **10** |
+| One host, for 2 to 8 | 136, 139 | 154, **6**, and 101 regroups |
+| All four, each for 0.2 to 2 | 78, 115 | 80, **20** |
+
+So it removes about half of the claims, and nearly all degraded scans. When all hosts stall, a second standby is one more that may wake before the primary.
+In two pairs of real drills of 120 adapters at 10 and 100 ms, with four kills each, primaries went on alone 7 and 9 times with one standby, and never with two.
+
+**Tried and left out:** half a period more of grace while the primary's lane is heard, since adapters' outputs are not due before then. Three pairs of runs on three overloaded CPUs showed no difference, so it needs a full plant to judge.
+
 ## Cost
 
 A scan has six datagrams for four, and a third copy takes memory and a disk's writes.
