@@ -864,6 +864,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 `Change.ThatMovesAnAxisGivesItsOldDriveAQuickStop` expected a question about a drive that would coast. That drive is now stopped first, so it checks what the change waits for. The case with real processes no longer gives `--accept-loss`.
 
+`ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed` and the expected failure `memcpy_of_a_time_gives_nanoseconds.py` had copies that now give TwinCAT's bytes. Those are in `ACopyThatFitsOnlyTheToolsBytesOfTimesGetsThose`, and both have copies that still do not.
+
 ## 0.9.0, by second readers
 
 ### Stops, disks and waits for a standby

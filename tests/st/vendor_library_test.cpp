@@ -78,13 +78,30 @@ TEST(VendorLibraries, AreHiddenByAMethodOnlyInItsOwnBlock) {
 TEST(VendorLibraries, ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed) {
   const auto copying = [](const std::string& call) {
     return "TYPE Recipe : STRUCT Dwell : TIME; END_STRUCT END_TYPE " +
-           program_of("a, b : Recipe; Word_ : UDINT; Buffer : ARRAY[0..9] OF BYTE;", call);
+           program_of("a, b : Recipe; Word_ : UINT; Buffer : ARRAY[0..9] OF BYTE;", call);
   };
   EXPECT_THAT(errors_of(copying("MEMCPY(ADR(Word_), ADR(a), SIZEOF(a));")),
               HasSubstr("runs past the end of 'Word_'"));
-  EXPECT_THAT(compile_text(copying("MEMMOVE(ADR(a), ADR(Buffer), 4);"))->warnings(),
+  EXPECT_THAT(compile_text(copying("MEMMOVE(ADR(a), ADR(Buffer), SIZEOF(a));"))->warnings(),
               ElementsAre(HasSubstr("8 bytes of nanoseconds")));
   EXPECT_THAT(compile_text(copying("MEMCPY(ADR(b), ADR(a), SIZEOF(a));"))->warnings(), IsEmpty());
+}
+
+TEST(VendorLibraries, ACopyThatFitsOnlyTheToolsBytesOfTimesGetsThose) {
+  Machine machine(
+      "TYPE Recipe : STRUCT Kind : BYTE; Dwell : ARRAY[1..2] OF TIME; Made : DT; Speed : INT; "
+      "END_STRUCT END_TYPE " +
+      program_of("a : Recipe := (Kind := 3, Dwell := [T#1500ms, T#2s], Speed := 7, "
+                 "Made := DT#2023-11-14-22:13:20); b : Recipe; Words : ARRAY[0..4] OF UDINT; "
+                 "Next : UDINT := 99; Bytes : ARRAY[0..7] OF BYTE; t : TIME; n : UDINT;",
+                 "n := MEMCPY(ADR(Words), ADR(a), SIZEOF(a)); MEMMOVE(ADR(b), ADR(Words), 20); "
+                 "MEMCPY(n := 4, srcAddr := ADR(a.Dwell[1]), destAddr := ADR(Bytes[1])); "
+                 "MEMCPY(ADR(t), ADR(Next), SIZEOF(Next));"));
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Words Next n"), "[3, 1500, 2000, 1700000000, 7] 99 20");
+  EXPECT_EQ(machine.get("b"), machine.get("a"));
+  EXPECT_EQ(machine.get_all("Bytes t"), "[0, 220, 5, 0, 0, 0, 0, 0] T#99ms");
+  EXPECT_THAT(machine.program().warnings(), IsEmpty());
 }
 
 TEST(ConstantInOut, TakesATextOfAnyLength) {

@@ -6,8 +6,19 @@
 
 namespace vplc::st {
 
-/// For a call of one of those between a variable that holds such a time and one that does not.
-/// Refuses it if it runs past the end of the second, and otherwise warns.
-void check_bytes_of_times(const Expression& call, Diagnostics& diagnostics);
+/// The library's function that makes a copy with the bytes of those tools.
+inline constexpr const char* kCopyOfTimes = "MEMCPY__TIMES";
+
+struct CopyOfTimes {
+  /// Its parameters of these names.
+  std::string steps;
+  bool is_to_other = false;
+};
+
+/// For a call of one of those between a variable that holds such a time and one that does not. If
+/// its length or the size of the second shows that it can only mean those tools' bytes, gives the
+/// copy to make instead. Otherwise it refuses a call that runs past the end of the second, and
+/// warns of any other.
+std::optional<CopyOfTimes> check_bytes_of_times(const Expression& call, Diagnostics& diagnostics);
 
 }  // namespace vplc::st

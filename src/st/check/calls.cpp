@@ -257,7 +257,34 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
                              Arguments& arguments, Position position) {
   Expression result = bind_call(callee, std::move(instance), arguments, position);
   note_call(result, callee);
-  if (dialect_.rules >= Level::k0_9) check_bytes_of_times(result, diagnostics_);
+  if (dialect_.rules < Level::k0_9) return result;
+  const std::optional<CopyOfTimes> copy = check_bytes_of_times(result, diagnostics_);
+  return copy ? copy_times(std::move(result), *copy) : result;
+}
+
+Expression Checker::copy_times(Expression call, const CopyOfTimes& copy) {
+  const Position position = call.position;
+  diagnostics_.note_new_rule(Level::k0_9, position,
+                             "this copy now has four bytes for each time, as in its own tool");
+  const Pou& callee = *definitions_.at(kCopyOfTimes).pou;
+  std::vector<Expression> operands;
+  const auto give = [&](const char* name, const auto& value_for) {
+    const Variable& parameter = complete(*callee.variables.find(name));
+    operands.push_back(
+        make_node(Op::argument, *parameter.type, position, list_of(value_for(*parameter.type))));
+    operands.back().variable = &parameter;
+  };
+  for (Expression& argument : call.operands) {
+    if (argument.variable->name == "n") continue;
+    const bool is_own = (argument.variable->name == "srcAddr") == copy.is_to_other;
+    give(is_own ? "Own" : "Other", [&](const Type&) { return std::move(argument.operands[0]); });
+  }
+  give("Steps",
+       [&](const Type& type) { return make_constant(type, {.bytes = copy.steps}, position); });
+  give("IsToOther",
+       [&](const Type& type) { return make_constant(type, {copy.is_to_other ? 1 : 0}, position); });
+  Expression result = make_node(Op::call, *call.type, position, std::move(operands));
+  note_call(result, callee);
   return result;
 }
 

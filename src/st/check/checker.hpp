@@ -36,6 +36,7 @@ const Variable* holder_of(const Expression& value);
 Receiver receiver_of(const Expression& place);
 
 class GapFinder;
+struct CopyOfTimes;
 
 class Checker {
  public:
@@ -316,6 +317,8 @@ class Checker {
   Expression call_pou(const Pou& callee, std::optional<Expression> instance, Arguments& arguments,
                       Position position);
   /// As `call_pou`, for a call that may run other code than `callee`.
+  /// Replaces a call of MEMCPY or MEMMOVE.
+  Expression copy_times(Expression call, const CopyOfTimes& copy);
   Expression bind_call(const Pou& callee, std::optional<Expression> instance, Arguments& arguments,
                        Position position);
   void note_call(Expression& call, const Pou& callee);

@@ -89,6 +89,8 @@ std::string vendor_library(const syntax::Tree& user, Level rules, Diagnostics& d
   for (const std::string_view part :
        {vendors::tc2_system_st, vendors::tc2_utilities_st, vendors::tc2_math_st, vendors::util_st})
     text += paragraphs_in_use(part, names);
+  if (rules >= Level::k0_9 && (wanted.contains("MEMCPY") || wanted.contains("MEMMOVE")))
+    text += fmt::format("\n{}", vendors::copies_of_times_st);
   // Other libraries have types of the same names, among them the next version of this one.
   const auto is_its_own = [&](const std::string& name) {
     return (name.starts_with("PML_") || name.starts_with("EPML") || name.starts_with("ST_PML") ||

@@ -1,4 +1,4 @@
-"""In TwinCAT a TIME is four bytes of milliseconds. MEMCPY of those to a UDINT must give them.
+"""In TwinCAT a TIME is four bytes of milliseconds. MEMCPY of those into a buffer must give them.
 
 The control has a UDINT in place of the TIME.
 """
@@ -12,12 +12,12 @@ put(
     "plc/MAIN.TcPOU",
     pou(
         "MAIN",
-        f"PROGRAM MAIN\nVAR Dwell : {member}; Bytes : UDINT; END_VAR",
-        "MEMCPY(ADR(Bytes), ADR(Dwell), 4);",
+        f"PROGRAM MAIN\nVAR Dwell : {member}; Buffer : ARRAY[0..9] OF UDINT; END_VAR",
+        "MEMCPY(ADR(Buffer), ADR(Dwell), SIZEOF(Dwell));",
     ),
 )
 put("plc/PlcTask.TcTTO", twincat_task(microseconds=50000))
-done = run("plc", ["Bytes"])
+done = run("plc", ["Buffer[0]"])
 if not done.rows:
     end(2, done.stderr)
 got = list(done.rows[0].values())[-1]
