@@ -35,6 +35,7 @@ name = "{name}"
 inputs_at = {inputs}
 outputs_at = {outputs}
 stay_safe = {stay_safe}
+own_watchdog = "60s"
 [controller.device.modbus]
 address = "198.18.0.{cabinet}:{port}"
 second_address = "198.18.1.{cabinet}:{port}"

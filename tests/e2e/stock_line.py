@@ -63,6 +63,8 @@ int sendmmsg(int socket, struct mmsghdr* messages, unsigned count, int flags) {
 
 def device_table(name, place, keys="", port=None):
     """The device with that place in %I and %Q."""
+    if "own_watchdog" not in keys:
+        keys += '\nown_watchdog = "60s"'
     return f"""
 [[controller.device]]
 name = "{name}"

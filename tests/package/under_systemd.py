@@ -36,6 +36,7 @@ after_power_loss = "restart"
 address = "10.0.0.14:4200"
 [[controller.segment.couplers]]
 watchdog = "5s"
+own_watchdog = "60s"
 [controller.segment.couplers.modbus]
 address = "{DEVICE_IP}:503"
 write = {{ table = "holding_registers", first = 0, count = 2, word_order = "low_first" }}

@@ -68,6 +68,9 @@ TEST_F(DirectDevices, ThoseWithOutputsAndNoStatedWatchdogOfTheirOwnAreNamed) {
                                 "read = { table = 'coils', first = 0, count = 8 } }");
   EXPECT_THAT(warn_of_devices(plant), testing::ElementsAre(HasSubstr("fails: press/belt. ")));
   EXPECT_EQ(plant.controllers[0].own_watchdog_of(1), 1s);
+  EXPECT_THAT([&] { require_own_watchdogs(plant); }, refuses("fails: press/belt. "));
+  EXPECT_NO_THROW(
+      require_own_watchdogs(described(hosts(3) + controller() + device("own_watchdog = 'none'"))));
 }
 
 TEST_F(DirectDevices, RefuseWatchdogsThatCannotWork) {

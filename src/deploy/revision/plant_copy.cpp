@@ -14,6 +14,7 @@
 #include "deploy/rollout/recovery.hpp"
 #include "deploy/rollout/rollout.hpp"
 #include "plant/description/relocate.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -101,6 +102,27 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
   return {std::move(plant), std::move(text)};
 }
 
+std::set<std::string> with_other_places(const plant::Plant& plant, const Revision& earlier,
+                                        const Revision& later) {
+  std::vector<std::uint32_t> edited = plant.all_controllers();
+  std::erase_if(edited, [&](std::uint32_t index) {
+    const std::string& name = plant.controllers[index].name;
+    return !earlier.controllers.contains(name) || !later.controllers.contains(name) ||
+           earlier.controllers.at(name) == later.controllers.at(name);
+  });
+  const std::array<st::TemporaryFolder, 2> folders;
+  const auto before = compile_accepted(plant, earlier, edited, folders[0].path());
+  const auto after = compile_accepted(plant, later, edited, folders[1].path());
+  std::set<std::string> names;
+  for (const std::uint32_t index : edited) {
+    const std::string& name = plant.controllers[index].name;
+    if (!before.contains(name) || !after.contains(name) ||
+        before.at(name)->layout() != after.at(name)->layout())
+      names.insert(name);
+  }
+  return names;
+}
+
 std::set<std::string> unedited_since(const fs::path& folder, const plant::Plant& plant) try {
   const std::unique_ptr<Archive> copy = folder_archive(folder / "revisions");
   const Revision saved = copy->get(copy->newest());
@@ -118,6 +140,11 @@ std::set<std::string> unedited_since(const fs::path& folder, const plant::Plant&
   }
   for (const auto& [host, holdings] : rollout.holdings()) {
     for (const std::string& name : holdings.outdated) names.erase(name);
+  }
+  // The last deploy may not have ended, and the values are then those of the program before it.
+  if (copy->has(saved.number - 1)) {
+    for (const std::string& name : with_other_places(plant, copy->get(saved.number - 1), saved))
+      names.erase(name);
   }
   return names;
 } catch (const std::runtime_error&) {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "plant/plant.hpp"
+#include "deploy/revision/revision.hpp"
 
 namespace vplc::deploy {
 
@@ -22,8 +22,13 @@ struct PlantCopy {
 PlantCopy copy_plant(const std::filesystem::path& plant_file, const std::filesystem::path& folder,
                      const std::string& stored = {});
 
+/// The controllers in whose two programs the same position may stand for another value.
+std::set<std::string> with_other_places(const plant::Plant& plant, const Revision& earlier,
+                                        const Revision& later);
+
 /// If a release up to 0.6.0 deployed the revision in that copy, the controllers of `plant` that
-/// still run the program that it has for them. None if either side cannot be read.
+/// still run the program that it has for them, and whose places that deploy did not change. None if
+/// either side cannot be read.
 std::set<std::string> unedited_since(const std::filesystem::path& folder,
                                      const plant::Plant& plant);
 

@@ -15,6 +15,7 @@
 #include "deploy/plan/upgrade.hpp"
 #include "deploy/revision/difference.hpp"
 #include "deploy/revision/layout.hpp"
+#include "plant/description/direct_devices.hpp"
 #include "plant/description/link_rings.hpp"
 #include "plant/description/stop_values.hpp"
 #include "st/syntax/source.hpp"
@@ -171,6 +172,8 @@ bool review(Proposal& proposal) {
   const Options& options = proposal.options;
   plant::require_stop_values(proposal.after);
   plant::require_no_rings(proposal.after);
+  if (proposal.wanted.rules >= Level::k0_9 && !options.rollback)
+    plant::require_own_watchdogs(proposal.after);
   require_etcd_kept(proposal.before, proposal.after);
   const Reshaping& change = proposal.change;
   Revision& wanted = proposal.wanted;

@@ -65,27 +65,47 @@ void check_direct_addresses(const Plant& plant) {
   }
 }
 
+namespace {
+
+/// Empty if each Modbus device with outputs has an `own_watchdog`, even if that is "none".
+std::string describe_unstated_watchdogs(const Plant& plant) {
+  std::vector<std::string> names;
+  for (const Controller& controller : plant.controllers) {
+    for (const DeviceMap& device : controller.io.devices) {
+      const std::string& name = controller.io.couplers[device.coupler].name;
+      if (!device.writes.empty() && has_bit(controller.io.in_use(), device.coupler) &&
+          std::ranges::count(controller.own_watchdogs, name, &OwnWatchdog::coupler) == 0)
+        names.push_back(controller.name + '/' + name);
+    }
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "nothing shows that these devices drop their outputs when their cable fails: {}. Switch "
+      "each one's own watchdog on, pull its cable to try that, and give its time as "
+      "'own_watchdog'. For one whose outputs may stay on, give \"none\"",
+      fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void require_own_watchdogs(const Plant& plant) {
+  if (const std::string text = describe_unstated_watchdogs(plant); !text.empty())
+    throw InputError(text);
+}
+
 std::vector<std::string> warn_of_devices(const Plant& plant) {
   std::map<std::string, std::vector<std::string>> by_field;
   std::vector<std::string> one_address;
-  std::vector<std::string> holding;
   for (const Controller& controller : plant.controllers) {
     for (const DeviceMap& device : controller.io.devices) {
       const std::string name = controller.name + '/' + controller.io.couplers[device.coupler].name;
       if (!controller.io.is_direct()) by_field[plant.fields[controller.field].name].push_back(name);
       if (plant.networks.are_two() && device.second_address.port == 0) one_address.push_back(name);
-      if (!device.writes.empty() && controller.own_watchdog_of(device.coupler) == Duration())
-        holding.push_back(name);
     }
   }
   std::vector<std::string> warnings;
-  if (!holding.empty()) {
-    warnings.push_back(fmt::format(
-        "nothing shows that these devices drop their outputs when their cable fails: {}. Switch "
-        "each one's own watchdog on, pull its cable to try that, and give its time as "
-        "'own_watchdog'",
-        fmt::join(holding, ", ")));
-  }
+  if (const std::string text = describe_unstated_watchdogs(plant); !text.empty())
+    warnings.push_back(text + ". Until then a deploy is refused");
   if (!one_address.empty()) {
     warnings.push_back(fmt::format("one switch can cut off the devices that have one address: {}",
                                    fmt::join(one_address, ", ")));

@@ -18,6 +18,10 @@ void give_spare_seat_a_standby(const Plant& plant, Controller& controller);
 /// Throws InputError if another controller uses the address of such a device too.
 void check_direct_addresses(const Plant& plant);
 
+/// Throws InputError if a Modbus device with outputs states no `own_watchdog`. No host can make
+/// such a device safe once its cable is cut.
+void require_own_watchdogs(const Plant& plant);
+
 /// Names the devices that hang on one field or switch, or that state no watchdog of their own.
 std::vector<std::string> warn_of_devices(const Plant& plant);
 

@@ -147,6 +147,8 @@ class IoReader {
 
   /// Outputs that the device has dropped by itself must not come on again without a trip.
   void read_own_watchdog(const Value& value, const CouplerMap& coupler) {
+    if (rules_ >= Level::k0_9 && value.node().value_or(std::string_view()) == "none")
+      return own_watchdogs_.push_back({coupler.name, Duration()});
     const Duration least = coupler.watchdog + kWatchdogPeriods * period_;
     own_watchdogs_.push_back({coupler.name, value.duration(Duration(1), std::chrono::hours(24))});
     if (own_watchdogs_.back().time >= least) return;

@@ -44,6 +44,7 @@ program = "conveyor.st"
 [[controller.device]]
 name = "io"
 stay_safe = true            # Its outputs stay off until `vplc reset`, at first and after a trip.
+# own_watchdog = "500ms"    # Switch the device's own watchdog on, and state its time for a deploy.
 
 [controller.device.modbus]
 address = "{device}"

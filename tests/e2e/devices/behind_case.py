@@ -12,6 +12,7 @@ SECOND_DEVICE = """
 [[controller.segment.couplers]]
 name = "lamps"
 outputs_at = 8
+own_watchdog = "none"
 modbus = {{ address = "{ip}:5022", watchdog_register = "none", write = [{block}] }}
 """
 OLD_FIELD = '[[field]]\nname = "field"\n'

@@ -67,6 +67,7 @@ class FieldCase(PlantCase):
 name = "{name}"
 outputs_at = {at}
 {keys}
+own_watchdog = "none"
 [controller.segment.couplers.modbus]
 address = "{self.ip}:{device.port}"
 write = [{{ table = "holding_registers", first = 0, count = {count} }}]

@@ -25,6 +25,7 @@ name = "device{number}"
 outputs_at = {offset}
 safe = [7, 0, 0, 0, 0x02]
 substitute = [0]
+own_watchdog = "none"
 [controller.segment.couplers.modbus]
 address = "{ip}:{port}"
 read = [

@@ -28,6 +28,7 @@ address = "{ip}:4200"
 [[controller.segment.couplers]]
 name = "valves"
 stay_safe = {stay_safe}
+own_watchdog = "none"
 [controller.segment.couplers.modbus]
 address = "{ip}:5021"
 write = [

@@ -149,6 +149,7 @@ class RenumberedTest(PlantCase):
         self.name_pump(8)
         self.write_small_plant(
             PROGRAM, f'period = "50ms"\nwatchdog = "2s"\n{self.table.format(self.network)}\n'
+            'own_watchdog = "none"\n'
             'modbus = { address = "pump:5021", watchdog_register = "none", '
             'write = { table = "coils", first = 0, count = 8 } }\n')
 

@@ -453,6 +453,7 @@ class Devices:
 
 def modbus(port=5020, reads=1, writes=2, keys=""):
     return (
+        'own_watchdog = "none"\n'
         'modbus = { address = "%s50:%d", read = { table = "input_registers", first = 0, count = %d'
         ' }, write = { table = "holding_registers", first = 0, count = %d }, watchdog_register ='
         ' "none"%s }' % (NET, port, reads, writes, keys)

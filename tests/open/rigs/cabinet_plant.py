@@ -121,6 +121,8 @@ config_assembly = 151
 
 
 def modbus(k, keys="", more="", status=True, name=None):
+    if "own_watchdog" not in keys:
+        keys += '\nown_watchdog = "none"'
     return (
         head(k, keys, status, name)
         + """[controller.device.modbus]
