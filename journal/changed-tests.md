@@ -866,6 +866,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 `ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed` and the expected failure `memcpy_of_a_time_gives_nanoseconds.py` had copies that now give TwinCAT's bytes. Those are in `ACopyThatFitsOnlyTheToolsBytesOfTimesGetsThose`, and both have copies that still do not.
 
+The Modbus devices of the process tests now state an `own_watchdog`, since a deploy needs one. No limit or verdict has changed.
+
 ## 0.9.0, by second readers
 
 ### Stops, disks and waits for a standby

@@ -39,4 +39,4 @@ A device that was already safe is no longer waited for at all, where 0.7.0 spent
 
 `own_watchdog` is kept beside the coupler's map and not in it. In the map it would be stored and compared, so that stating it would have needed a stop.
 
-Not done: the field's alarm for a removed device is only in its log, since the hosts no longer know that coupler. Hosts still try a removed device for 10 s past its `watchdog`, whatever its `own_watchdog`.
+Not done: the field's alarm for a removed device is only in its log, since the hosts no longer know that coupler.

@@ -3,7 +3,8 @@
  * As in ../lease/lease.pml, whoever wins an epoch holds every secure scan, and may win at any time.
  * That model has the errors of clocks and the flight of requests, so this one leaves them out.
  * Any scan may change the period. A copy may have missed any of the scans before the one it takes.
- * One that has missed none knows when the last long lease ends, and waits no longer.
+ * One that has missed none knows when the last long lease ends, and waits no longer. A primary that
+ * knows them to have ended says so in a scan.
  *
  * Each NO_... setting takes one rule out. */
 
@@ -24,6 +25,7 @@ typedef Copy {
   byte held;    /* A bit for each scan of its history. */
   bool is_long; /* These two are replicated: the period, and Ledger::former_period_us. */
   bool former;
+  bool ended;   /* Replicated too: Ledger::kLongLeasesEnded. */
   byte cycle;   /* These two name its newest scan. */
   byte epoch;
   bool is_sure; /* It knows that scan to be secure. */
@@ -48,7 +50,7 @@ bool one_writer = true;
 #ifdef NO_FORMER
 #define LONGEST(c) WAIT(copy[c].is_long)
 #else
-#define LONGEST(c) WAIT(copy[c].is_long || copy[c].former)
+#define LONGEST(c) WAIT(copy[c].is_long || (copy[c].former && !copy[c].ended))
 #endif
 
 inline pass(c) {
@@ -66,7 +68,13 @@ inline scan(c, next_is_long) {
   copy[c].held = copy[c].held | (1 << scans);
   scans++;
   if
-  :: copy[c].is_long && !next_is_long -> copy[c].former = true; copy[c].window = UNSET
+  :: copy[c].is_long && !next_is_long -> copy[c].former = true; copy[c].ended = false; copy[c].window = UNSET
+#ifdef NO_END_OF_LEASES
+  :: !copy[c].is_long && !next_is_long && copy[c].former -> copy[c].ended = true
+#else
+  :: !copy[c].is_long && !next_is_long && copy[c].former && copy[c].all_end <= WAIT(false) ->
+     copy[c].ended = true
+#endif
   :: else
   fi;
   copy[c].is_long = next_is_long;
@@ -76,7 +84,7 @@ inline scan(c, next_is_long) {
 #else
   :: copy[c].former && copy[c].window == UNSET -> copy[c].window = WINDOW
 #endif
-  :: copy[c].former && copy[c].window == 0 -> copy[c].former = false; copy[c].window = UNSET
+  :: copy[c].former && copy[c].window == 0 -> copy[c].former = false; copy[c].ended = false; copy[c].window = UNSET
   :: else
   fi;
   copy[c].offered = LEASE(next_is_long);
@@ -103,6 +111,7 @@ inline give_up(c) {
 inline take(c, from) {
   copy[c].is_long = copy[from].is_long;
   copy[c].former = copy[from].former;
+  copy[c].ended = copy[from].ended;
   hold(c, FOLLOWS(c, from));
   copy[c].held = copy[from].held;
   copy[c].cycle = copy[from].cycle;
@@ -130,6 +139,7 @@ proctype host(byte c) {
        copy[c].held = secure | (1 << 7);
        secure = copy[c].held;
        copy[c].is_long = false;
+       copy[c].ended = false;
 #ifdef NO_FORMER_AT_START
        copy[c].former = false;
 #else

@@ -164,6 +164,9 @@ void Context::take_offer(const Request& offer) {
   // One that names other couplers is from before the controller was rebuilt, so no copy runs it.
   if ((offer.offered.rewired & ~spec.io.all()) != 0) return;
   editions.add(wired(offer.offered), offer.as_newest);
+  if (offer.as_newest)
+    self_stopping =
+        (self_stopping & ~editions.newest().couplers) | offer.offered.provenance.self_stopping;
 }
 
 bool Context::follow(const Edition& edition, std::uint32_t former_period_us) {

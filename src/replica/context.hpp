@@ -209,7 +209,12 @@ class Context {
   }
   /// What watchdogs and leases allow for: the period, or a longer one that it has just had.
   [[nodiscard]] Duration pace() const {
-    return std::max<Duration>(spec.period, std::chrono::microseconds(former_period_us_));
+    return std::max<Duration>(
+        spec.period, std::chrono::microseconds(former_period_us_ & ~Ledger::kLongLeasesEnded));
+  }
+  /// The longest period by which a copy may still have a lease.
+  [[nodiscard]] Duration pace_of_leases() const {
+    return (former_period_us_ & Ledger::kLongLeasesEnded) != 0 ? spec.period : pace();
   }
   /// Call for each scan that the seat holds. A new lead comes by steps, so that no output is late.
   void approach_lead() {
@@ -244,6 +249,9 @@ class Context {
 
   /// For wire::Notice::numbering.
   std::uint32_t numbering = 0;
+
+  /// Provenance::self_stopping, as it was when each device was last in use.
+  CouplerSet self_stopping = 0;
 
  private:
   [[nodiscard]] Edition wired(Edition edition) const;

@@ -23,6 +23,8 @@ struct Tuning {
   double lead = 0;
 };
 
+inline constexpr Duration kUsualOwnWatchdog = std::chrono::minutes(1);
+
 /// Where a program stands among the plant's revisions. All are 0 for one that comes from files.
 struct Provenance {
   /// The newest that the host knows to have it.
@@ -35,6 +37,8 @@ struct Provenance {
   std::uint64_t reseated_in = 0;
   /// The couplers whose devices are about to go to another field.
   CouplerSet released = 0;
+  /// The Modbus devices in use that drop their outputs by themselves within kUsualOwnWatchdog.
+  CouplerSet self_stopping = 0;
   /// In place of Spec::restarts_unasked.
   std::optional<bool> restarts_unasked;
   /// The plant's, as of that revision.

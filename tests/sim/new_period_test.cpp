@@ -1,6 +1,7 @@
 // A running controller takes another period, and other settings. The families `tempo` and `rubato`
 // add random faults.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "host/spec.hpp"
 #include "scenario.hpp"
@@ -282,6 +283,34 @@ TEST(NewPeriod, ATakeoverWaitsOnlyUntilTheLastLongerLeaseHasEnded) {
     EXPECT_NE(line.primary(), 0);
     EXPECT_LE(line.longest_gap(), 3) << dies;
   }
+}
+
+constexpr Duration kVeryLong = 1200ms;
+
+/// In periods. A copy that has missed a change to a shorter period takes over so long `after` it.
+double gap_of_a_newcomer(Duration after) {
+  stock::Line line(with_period(stock::setup_of(1, kFirst, {}), kVeryLong), [](World&) {});
+  Change change(line.world);
+  EXPECT_TRUE(change.make());
+  line.world.run_for(5 * kVeryLong);
+  change.turn_back();
+  EXPECT_TRUE(change.make());
+  line.world.host(1).set_presence(replica::Presence::draining);
+  line.world.run_for(after);
+  line.measure_from_now();
+  line.world.host(0).crash();
+  line.world.run_for(3 * kVeryLong);
+  return line.longest_gap();
+}
+
+TEST(NewPeriod, NorDoesOneByACopyThatHasMissedTheChange) {
+  EXPECT_LE(gap_of_a_newcomer(kVeryLong / 2), 3);
+}
+
+// second-takeover-waits-for-an-ended-lease.md
+TEST(KnownBugNewPeriod, ANewCopyThatTakesOverDuringALongLeaseWaitsOnlyForThat) {
+  const double gap = gap_of_a_newcomer(kVeryLong / 6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap, to_ms(kVeryLong / 2) / to_ms(stock::kPeriod)), "gap");
 }
 
 TEST(NewSettings, AShorterWatchdogCountsFromTheLastReadingOfAStockDevice) {

@@ -383,6 +383,20 @@ TEST(SafeDevices, ARemovedOneThatMissesARequestIsTriedAgain) {
   EXPECT_EQ(line.tank().log.back().outputs, Bytes(4, 0xEE));
 }
 
+TEST(SafeDevices, ARemovedOneWithNoWatchdogOfItsOwnIsTriedUntilItAnswers) {
+  GrowingLine line;
+  line.change();
+  line.world.run_for(5 * kPeriod);
+  line.tank().cut_from = kAllHosts;
+  line.change();
+  line.world.run_for(70s);
+  EXPECT_NE(line.tank().log.back().outputs, Bytes(4, 0xEE));
+  line.tank().cut_from = 0;
+  line.world.run_for(3s);
+  EXPECT_EQ(line.tank().log.back().outputs, Bytes(4, 0xEE));
+  EXPECT_FALSE(line.world.status(0).owes_removed);
+}
+
 TEST(SafeDevices, OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried) {
   for (const int refusals : {300, INT_MAX}) {
     GrowingLine line;

@@ -977,6 +977,7 @@ void Installer::install(const Revision& revision, bool newest) {
                   .stopped_by = mark_of(name, stopped_by),
                   .reseated_in = mark_of(name, revision.reseated_in),
                   .released = couplers_among(revision.released, *now, name),
+                  .self_stopping = self_stopping_devices(*now, name),
                   .restarts_unasked = restarts_unasked(*now, name),
                   .level = revision.level,
                   .tuning = host::tuning_of(*now),

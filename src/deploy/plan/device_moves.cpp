@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/coupler_identity.hpp"
+#include "replica/edition.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -137,6 +138,16 @@ CouplerSet couplers_among(const DevicesByField& devices, const plant::Plant& pla
     const auto there = devices.find(plant.fields[controller.field].name);
     if (there != devices.end() && there->second.contains(names_of(device).front()))
       couplers |= only(device.coupler);
+  }
+  return couplers & controller.io.in_use();
+}
+
+CouplerSet self_stopping_devices(const plant::Plant& plant, const std::string& name) {
+  const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
+  CouplerSet couplers = 0;
+  for (const DeviceMap& device : controller.io.devices) {
+    const Duration own = controller.own_watchdog_of(device.coupler);
+    if (own > Duration() && own <= replica::kUsualOwnWatchdog) couplers |= only(device.coupler);
   }
   return couplers & controller.io.in_use();
 }

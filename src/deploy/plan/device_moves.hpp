@@ -31,4 +31,7 @@ DevicesByField used_anywhere(DevicesByField devices, const plant::Plant& plant);
 CouplerSet couplers_among(const DevicesByField& devices, const plant::Plant& plant,
                           const std::string& name);
 
+/// For replica::Provenance::self_stopping.
+CouplerSet self_stopping_devices(const plant::Plant& plant, const std::string& name);
+
 }  // namespace vplc::deploy

@@ -53,7 +53,8 @@ DevicesByController give_up_devices(const Proposal& proposal) {
     for (const auto& [name, places] : used_anywhere(wanted(), proposal.after)) {
       lines += fmt::format(
           "\n  {} may still write to {} from {}. Let those hosts answer and read the revisions, "
-          "or first replace any that is dead",
+          "or first replace any that is dead. If the device is off, switch it on so that it can "
+          "take its safe values",
           name, fmt::join(places, ", "), fmt::join(doubted_hosts(proposal, hosts, name), ", "));
     }
     return lines.empty();

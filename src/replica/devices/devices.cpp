@@ -76,7 +76,7 @@ void Devices::reserve() {
 
 void Devices::follow_settings() {
   const IoMap& io = context_.spec.io;
-  lease_.set_period(context_.spec.period, context_.pace());
+  lease_.set_period(context_.spec.period, context_.pace_of_leases());
   orders_.period = context_.pace();
   tells_of_outputs_ = replica::tells_of_outputs(context_.timing, io);
   orders_.io = std::make_shared<IoMap>(io);
@@ -418,7 +418,13 @@ bool Devices::stays_owed(const Image& image, std::size_t removed, Instant now) c
   for (const std::size_t twin : Bits(orders_.devices[removed].twins & in_use_)) {
     if (image.valid_for(twin) > 0) return false;
   }
-  return !was_sent_safe(removed) && now - kLastAttempt < seen_[removed].stale_at;
+  if (was_sent_safe(removed)) return false;
+  // It is tried for as long as its own watchdog may keep it on, which is for ever if it has none.
+  const Instant silent_from = seen_[removed].stale_at;
+  const bool holds_up_twin = (orders_.devices[removed].twins & (in_use_ | joining_)) != 0;
+  if (holds_up_twin || context_.spec.io.device_of(removed)->is_cyclic())
+    return now - kLastAttempt < silent_from;
+  return !has_bit(context_.self_stopping, removed) || now - kUsualOwnWatchdog < silent_from;
 }
 
 void Devices::note_trip(std::uint8_t number, const ScanFacts& scan) {

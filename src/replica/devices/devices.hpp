@@ -60,6 +60,7 @@ class Devices {
   bool may_end_run(bool wants, const Ledger& ledger, Instant now);
   /// For a primary that would offer its role now, and has a choice.
   bool may_hand_over(Instant now);
+  [[nodiscard]] const Lease& lease() const { return lease_; }
   /// The leases are about to end, and no scan has been halted for that yet.
   [[nodiscard]] bool must_halt() const { return is_ending() && !has_halted_; }
   /// This host must not exit yet, or devices could stay on.

@@ -4,7 +4,7 @@
 // Whoever takes over holds every secure scan, and took it after it began. So it knows by its own
 // clock when the last lease of any other copy has ended. After a change to a shorter period, a copy
 // that has followed the change knows when the last of the longer leases ends. Any other copy must
-// allow for a longer one from the last scan that it took.
+// allow for a longer one from the last scan that it took, until a scan says that they have ended.
 #pragma once
 
 #include <utility>
@@ -56,6 +56,10 @@ class Lease {
     until_ = Instant::min();
   }
 
+  /// No lease of a scan that it holds would outlast one that began now.
+  [[nodiscard]] bool has_only_short_ones(Instant now) const {
+    return all_end_ <= now + length_ + margin_;
+  }
   /// It may send requests until then, and write outputs from then on.
   [[nodiscard]] Instant until() const { return until_; }
   [[nodiscard]] Instant writes_from() const { return writes_from_; }

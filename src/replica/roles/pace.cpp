@@ -28,6 +28,9 @@ void change_pace(Copy& copy, Instant beat, Instant began) {
     copy.former_period_ends = began + kPeriodsToOutlastLeases * context.pace();
   } else if (ledger.former_period_us != 0 && began >= copy.former_period_ends) {
     copy.image.set(ledger.former_period_us, 0);
+  } else if (ledger.former_period_us != 0 && ledger.level >= Level::k0_9 && next == period &&
+             context.devices != nullptr && context.devices->lease().has_only_short_ones(began)) {
+    copy.image.set(ledger.former_period_us, ledger.former_period_us | Ledger::kLongLeasesEnded);
   }
   if (context.follows(ledger)) return;
   const Samples::Ages ages = copy.samples.ages(copy.image);

@@ -5,6 +5,8 @@
 //  - A longer period begins only once the couplers wait for it. See Notifier::await_period.
 //  - After a shorter one has begun, watchdogs and leases go on allowing for the longer, by
 //    Ledger::former_period_us, until every lease of that length has ended.
+//  - The primary marks the first scan in which it knows that they have. A copy that takes it waits
+//    for none, even if it has missed the change.
 #pragma once
 
 #include "replica/roles/copy.hpp"

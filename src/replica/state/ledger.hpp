@@ -102,6 +102,9 @@ struct Ledger {
   /// Unless 0, the controller has had this longer period so lately that a lease of that length may
   /// still run. See roles/pace.hpp.
   std::uint32_t former_period_us = 0;
+  /// A bit of that, from level 0.9 on: no such lease runs any longer. Watchdogs still allow for
+  /// one.
+  static constexpr std::uint32_t kLongLeasesEnded = 1U << 31;
 
   [[nodiscard]] wire::Members members() const {
     wire::Members list{.seats = member_seats, .former = former_seats};

@@ -20,6 +20,14 @@ class Joining(FussyLine):
         self.start_fussy("added", FIRST_PORT + 9, "key")
         self.add(device_table("added", 9) + "setup = { register = 101, value = 1 }\n")
 
+    def test_a_deploy_needs_each_devices_own_watchdog(self):
+        text = self.plant.read_text()
+        self.rewrite_plant(text.replace('own_watchdog = "60s"', "", 1))
+        refusal = self.run_vplc("deploy", self.plant, statuses=(2,))
+        self.assertIn("when their cable fails: line/motor. ", refusal.stderr)
+        self.rewrite_plant(text.replace('"60s"', '"none"', 1))
+        self.run_vplc("deploy", self.plant)
+
     def test_one_that_answers_only_at_its_second_address_is_added(self):
         table = device_table("added", 2) + f'second_address = "{SECOND_IP}:{FIRST_PORT + 2}"\n'
         self.add(table.replace("198.18.1.50", "198.18.1.51"))
