@@ -14,7 +14,7 @@ An answer that has left is as good as one that has come, as far as order goes. S
 | It is a field | Its devices need not keep their outputs when a connection closes, nor take a second one |
 
 The first rule was that over nine bytes are missing. A model tester found two faults in it. The end of a connection takes a number too, so a device that refused and hung up seemed to have answered. And the lost end of an answer that is sent in two parts was never found.
-One case stays alike: the answer to a read of at most eight bits is as long as a refusal and a hang-up. If both of those are lost, the device is asked anew, and is locked only if it refuses again.
+The answer to a read of at most eight bits is as long as a refusal and a hang-up, so [such a read is sent twice](bugs/lost-refusal-leaves-a-device-unlocked.md).
 
 ## Prompting the device
 

@@ -42,12 +42,27 @@ class LostAnswer : public OwnNetwork {
     take_a_request();
     return unit;
   }
+  /// Has the device take a read of eight bits.
+  Unit& ask_for_a_byte() {
+    Unit& unit = bench.unit({.address = kDevice, .reads = {{ModbusTable::coils, 0, 8}}});
+    unit.driver->order({.writing = Writing::outputs, .watchdog = kLong, .lease_length = 1s});
+    take_a_request();
+    return unit;
+  }
+  void answer_with_a_byte() {
+    frame_[5] = 4;
+    frame_[8] = 1;
+    send_part(0, kHeaderBytes + frame_[5]);
+  }
+  void take_another_request() {
+    bench.run_until([&] { return is_ready(peer_); });
+    ASSERT_GT(recv(peer_.get(), frame_.data(), frame_.size(), 0), 0);
+  }
   [[nodiscard]] bool has_new_connection() const { return is_ready(listener_); }
   void take_a_request() {
     bench.run_until([&] { return has_new_connection(); });
     peer_ = os::Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    bench.run_until([&] { return is_ready(peer_); });
-    ASSERT_GT(recv(peer_.get(), frame_.data(), frame_.size(), 0), 0);
+    take_another_request();
   }
   /// On this connection, however often TCP sends them.
   void lose_answers(int kind = kLosesAnswers) const {
@@ -67,6 +82,11 @@ class LostAnswer : public OwnNetwork {
     send_part(kHeaderBytes + 1, kHeaderBytes + frame_[5]);
   }
   void hang_up() const { shutdown(peer_.get(), SHUT_WR); }
+  /// The driver stands still meanwhile.
+  void let_tcp_deliver() const {
+    while (!is_all_acknowledged()) poll(nullptr, 0, 1);
+  }
+  void close() { peer_ = os::Descriptor(); }
 
   Bench bench;
 
@@ -152,6 +172,41 @@ TEST_F(LostAnswer, IsWaitedForIfItIsARefusalAndTheDeviceHangsUp) {
   hang_up();
   bench.run_for(kAllSearches);
   EXPECT_FALSE(has_new_connection());
+}
+
+/// The answer to a read of eight bits is as long as those two.
+TEST_F(LostAnswer, ToAShortReadIsNotMistakenForARefusalAndAHangUp) {
+  const Unit& unit = ask_for_a_byte();
+  lose_answers();
+  answer(true);
+  close();
+  bench.run_until([&] { return has_new_connection() || unit.failures > 0; });
+  EXPECT_EQ(unit.failures, 1);
+}
+
+TEST_F(LostAnswer, ToAShortReadIsFoundOnceTheDeviceHasTakenItsRepeat) {
+  const Unit& unit = ask_for_a_byte();
+  lose_answers();
+  answer_with_a_byte();
+  take_another_request();
+  answer_with_a_byte();
+  bench.run_until([&] { return has_new_connection() || unit.failures > 0; });
+  EXPECT_EQ(unit.failures, 0);
+}
+
+TEST_F(LostAnswer, ToAShortReadMayStillComeAndThenItsRepeatsIsNoStray) {
+  const Unit& unit = ask_for_a_byte();
+  lose_answers();
+  answer_with_a_byte();
+  take_another_request();
+  ASSERT_TRUE(shell("nft delete table ip loss"));
+  answer_with_a_byte();
+  let_tcp_deliver();
+  bench.exchange(unit);
+  take_another_request();
+  EXPECT_FALSE(has_new_connection());
+  EXPECT_EQ(unit.failures, 0);
+  EXPECT_EQ(unit.driver->dropped(), 0);
 }
 
 TEST_F(LostAnswer, IsWaitedForBehindAFieldWhoseDeviceMayDropItsOutputsWithItsConnection) {

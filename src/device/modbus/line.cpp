@@ -21,6 +21,9 @@ constexpr Duration kLatestRelief = std::chrono::milliseconds(500);
 /// The waits before its looks for a lost answer, in times of User::reconnect_after. With the
 /// default `watchdog`, those are quarters of a period. Each look prompts what the next one finds.
 constexpr std::array kSearches{3, 1, 2, 2, 4, 4};
+/// The end of a connection takes a number, as a byte does. The answer to a read of up to eight bits
+/// is as long. Such a read is sent again, since a device that has hung up answers with a reset.
+constexpr std::size_t kRefusalAndHangUpBytes = kHeaderBytes + 3 + 1;
 
 std::string text_of(int error) {
   return std::system_category().message(error);
@@ -144,7 +147,7 @@ void Line::User::seek_relief(device::Waits& waits, Instant now) try {
 Instant Line::User::search_due() const {
   // With an earlier request open, the bytes that are missing could be its answer.
   if (reconnect_after_ == Duration() || stage_ != Stage::sent || !line_->is_open() ||
-      line_->owed_ != 1 || searches_ == kSearches.size()) {
+      line_->owed_ != (is_repeated() ? 2 : 1) || searches_ == kSearches.size()) {
     return kNever;
   }
   return std::max(sent_at_, searched_at_) + reconnect_after_ * kSearches.at(searches_);
@@ -156,11 +159,30 @@ void Line::User::search(const device::Waits& waits) try {
   searched_at_ = waits.woke_at();
   const std::size_t missing = device::seek_lost_bytes(line_->connection_->descriptor());
   // Anything else may be a refusal, which must be heard, since it locks a device that stays safe.
-  if (missing == 0 || line_->received_.size() + missing != answer_size(frame_)) return;
+  const std::size_t size = answer_size(frame_);
+  const std::size_t sent = line_->received_.size() + missing;
+  // A device may keep its second answer back until the first has been acknowledged.
+  if (missing == 0 || (sent != size && !(is_repeated() && sent == 2 * size))) return;
+  if (size == kRefusalAndHangUpBytes && !is_repeated()) return repeat();
+  if (is_repeated() && line_->connection_->take_acknowledgements() < end_) return;
   line_->has_lost_answer_ = true;
   line_->close("its answer was lost");
 } catch (const std::system_error& error) {
   line_->close(error.code().message());
+}
+
+bool Line::User::is_repeated() const {
+  return line_->repeated_ == static_cast<std::uint16_t>(number_);
+}
+
+void Line::User::repeat() try {
+  if (!line_->connection_->send(frame_, std::min(until_, lease_))) return;
+  line_->repeated_ = static_cast<std::uint16_t>(number_);
+  ++line_->owed_;
+  end_ = line_->connection_->bytes_sent();
+  searches_ = 1;  // The next look is soon.
+} catch (const std::runtime_error& obstacle) {
+  line_->close(obstacle.what());
 }
 
 void Line::User::begin_probe(Instant now) {
@@ -321,6 +343,9 @@ void Line::hand_out_answers(std::uint64_t& dropped) {
       --owed_;
       connection_->note_arrival(asker->end_);
       silent_.clear();
+    } else if (asker == nullptr && repeated_ == word_at(received_, 0)) {
+      repeated_.reset();
+      --owed_;
     } else {
       ++dropped;
       if (asker != nullptr) asker->stranger_ = received_[kHeaderBytes];

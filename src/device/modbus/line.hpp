@@ -72,6 +72,9 @@ class Line {
     /// When to look whether the answer has been lost.
     [[nodiscard]] Instant search_due() const;
     void search(const device::Waits& waits);
+    /// Sends the present read once more, on the same connection.
+    void repeat();
+    [[nodiscard]] bool is_repeated() const;
     void enter(Stage stage);
     void begin_probe(Instant now);
     void end_probe(Instant now);
@@ -140,6 +143,8 @@ class Line {
   bool has_lost_answer_ = false;
   /// The requests that it has carried and that have had no answer, even if nobody awaits that now.
   std::uint64_t owed_ = 0;
+  /// The transaction that was sent twice, until its second answer has come.
+  std::optional<std::uint16_t> repeated_;
   std::multiset<std::uint8_t> users_;
   /// The units that have timed out since anything was last answered.
   std::set<std::uint8_t> silent_;
