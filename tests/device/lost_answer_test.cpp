@@ -203,7 +203,6 @@ TEST_F(LostAnswer, ToAShortReadMayStillComeAndThenItsRepeatsIsNoStray) {
   answer_with_a_byte();
   let_tcp_deliver();
   bench.exchange(unit);
-  take_another_request();
   EXPECT_FALSE(has_new_connection());
   EXPECT_EQ(unit.failures, 0);
   EXPECT_EQ(unit.driver->dropped(), 0);

@@ -291,6 +291,11 @@ void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record
   put_status(image, area, context_.wiring_of(number), kStatusValid | safe | record.news);
 }
 
+bool Devices::has_inputs_of(std::size_t number) {
+  fetch(number);
+  return seen_[number].report->readings > 0;
+}
+
 void Devices::widen_inputs(Image& image, std::uint32_t old_size) const {
   const Edition& edition = context_.edition_of(image.ledger());
   for (const std::size_t number : Bits(edition.couplers)) {

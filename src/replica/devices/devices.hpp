@@ -32,6 +32,8 @@ class Devices {
 
   /// `joining` are those that a waiting change of program adds. They are only read.
   void begin_scan(const Image& image, const ScanFacts& scan, const CouplerSet& joining);
+  /// Whether this term has a reading for `widen_inputs`.
+  [[nodiscard]] bool has_inputs_of(std::size_t number);
   /// Gives a new program the inputs past the `old_size` of %I, from the last readings.
   void widen_inputs(Image& image, std::uint32_t old_size) const;
   /// As Samples::take.

@@ -261,11 +261,13 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
   const CouplerSet members = copy_.roster().members();
   for (const std::size_t coupler :
        Bits(copy_.samples.read_further(running, newest) & ~(fresh & members))) {
-    // A device's last reading is at hand. A halted program can wait for the first one instead.
-    const bool holds = copy_.image.valid_for(coupler) > 0
-                           ? copy_.context.devices == nullptr
-                           : copy_.context.spec.io.couplers[coupler].is_needed_to_start() &&
-                                 !copy_.ledger().halted();
+    // A device's last reading serves, if this primary has one. A halted program can wait for the
+    // first one instead.
+    const bool holds =
+        copy_.image.valid_for(coupler) > 0
+            ? copy_.context.devices == nullptr || !copy_.context.devices->has_inputs_of(coupler)
+            : copy_.context.spec.io.couplers[coupler].is_needed_to_start() &&
+                  !copy_.ledger().halted();
     if (holds) hold = Clients::Hold::to_its_end;
   }
   for (const std::size_t coupler : Bits(joining & ~ready)) {

@@ -39,7 +39,10 @@ def serve(listener, answers=None):
 class SlowSensorTest(PlantCase):
     def write_plant(self):
         ip = own_network(self.folder) + "50"
-        threading.Thread(target=serve, args=[self.listen(ip, 5020)], daemon=True).start()
+        self.answers = threading.Event()
+        self.answers.set()
+        words = [self.listen(ip, 5020), self.answers]
+        threading.Thread(target=serve, args=words, daemon=True).start()
         self.write_small_plant(NARROW, DEVICE.format(ip))
 
     def deploy(self, program):
@@ -53,6 +56,15 @@ class SlowSensorTest(PlantCase):
             self.deploy(WIDE)
             self.assertEqual(self.read("line", "Lows"), 0)
             self.deploy(NARROW)
+
+    def test_nor_does_it_if_the_primary_has_yet_to_read_the_device(self):
+        self.up()
+        self.wait_for(lambda: self.read("line", "Flow") == 500, "a reading")
+        self.answers.clear()
+        self.run_vplc("drain", self.plant, self.primary_of("line"))
+        threading.Timer(3, self.answers.set).start()
+        self.deploy(WIDE)
+        self.assertEqual(self.read("line", "Lows"), 0)
 
 
 class SilentSensorTest(PlantCase):
