@@ -1,7 +1,7 @@
 vplc_test(sim vplc_sim FIRST Families/*:Drain.*:Lag.*:FailedResume.*)
 # The histories with stock devices run again with two standbys. See stock_line.hpp.
-foreach(suite AdapterGap AdapterPaths DeviceStatus Drain LateEdges Lease Members NewPeriod NewSettings
-              SafeDevices)
+foreach(suite AdapterGap AdapterPaths DeviceStatus Drain LateEdges Lease Members NewPeriod
+              NewSettings SafeDevices)
   set(filter "${suite}.*")
   if(suite MATCHES "Drain|Members|New")
     set(filter "${suite}*Devices*:${suite}*Stock*:${suite}*Lease*")
