@@ -302,7 +302,7 @@ TEST(Members, AFormerOneDoesNotPassForTheHeirThatHasItsNumber) {
     const Duration back_at = world.now() + 20s;
     world.cut(world.between_host_and_field(former), 20s);
     while (host_at(number).value_or(former) == former) {
-      std::ranges::rotate(others, others.begin() + 1);
+      std::rotate(others.begin(), others.begin() + 1, others.end());
       ASSERT_TRUE(site.reseater.move_to({others.begin(), others.begin() + 3}));
     }
     site.write(4711);

@@ -218,11 +218,14 @@ class OldLineTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "b", "c"]
 
-    def test_it_starts_nothing_and_no_command_goes_by_it(self):
-        self.lines["lone"] = {"port": 2, "standbys": 0, "hosts": ["d"]}
+    def deploy_old_line(self):
         for version in range(2, 5):
             self.edit(version)
             self.deploy()
+
+    def test_it_starts_nothing_and_no_command_goes_by_it(self):
+        self.lines["lone"] = {"port": 2, "standbys": 0, "hosts": ["d"]}
+        self.deploy_old_line()
         self.status_of("lone")
         self.stop_plant()
         self.kill_etcd()
@@ -249,50 +252,16 @@ class OldLineTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
         self.assertIn("Version := 9", (saved / "counter.st").read_text())
 
 
-class WrongCalendarTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
-    """d is away while the plant is rebuilt with no copy of a revision."""
+class WrongCalendarTest(OldLineTest):
+    """Its revision is also dated a year ahead."""
 
-    YEARS_AHEAD = 1
-
-    def lay_out(self):
-        self.hosts["d"] = 4
-        self.lines["steady"]["hosts"] = ["a", "b", "c"]
-
-    def deploy_from_the_future(self):
+    def deploy_old_line(self):
         library = self.folder / "ahead.so"
-        subprocess.run(["cc", "-shared", "-fPIC", f"-DBEHIND={-self.YEARS_AHEAD * 365 * 86400}",
-                        "-o", library, "-xc", "-"],
-                       input=test_slow_clock.LIBRARY, text=True, check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", f"-DBEHIND={-365 * 86400}", "-o", library, "-xc",
+                        "-"], input=test_slow_clock.LIBRARY, text=True, check=True)
+        self.edit(2)
         self.describe()
         self.run_vplc("deploy", self.plant, wrapper=("env", f"LD_PRELOAD={library}"))
-
-    def test_an_old_line_that_is_dated_ahead_starts_nothing_and_no_backup_goes_by_it(self):
-        self.lines["lone"] = {"port": 2, "standbys": 0, "hosts": ["d"]}
-        self.edit(2)
-        self.deploy_from_the_future()
-        self.status_of("lone")
-        self.stop_plant()
-        self.kill_etcd()
-        shutil.rmtree(self.folder / "etcd0")
-        self.start_etcd()
-        for host in "abc":
-            shutil.rmtree(self.folder / "data" / host)
-            self.run_vplc("format", self.plant, host)
-        self.lines["lone"]["hosts"] = ["a"]
-        self.edit(9)
-        self.deploy_with_no_copy()
-        self.start("field", self.plant, "field")
-        for host in "abc":
-            self.start("host", self.plant, host)
-        self.assert_runs(9)
-        self.start("host", self.plant, "d")
-        self.wait_for_alarm("d", "it lacks revision 1")
-        self.assertEqual(self.primary_of("lone"), "a")
-        log = (self.folder / "errors.log").read_text()
-        self.assertEqual(log.count('host="d" event=run_began controller="lone"'), 1)
-        self.try_vplc("backup", self.plant, "--all", self.folder / "saved")
-        saved = (self.folder / "saved/counter.st").read_text()
-        self.assertIn("Version := 9", saved)
 
 
 class HealedTest(HealingCase):

@@ -90,39 +90,8 @@ class RebuildTest(HealingCase):
         self.assertEqual(self.read("steady", "Setpoint"), 222)
 
 
-class OldFoldersTest(HostsCase):
-    """There is no etcd, and only the data folders go back."""
-
-    keeps_notes_of_disks = True
-
-    def notes(self):
-        return {(self.folder / f"cache/disk-of-{host}").read_text() for host in "abc"}
-
-    def test_they_start_nothing(self):
-        self.wait_for(lambda: len(list(self.folder.glob("cache/disk-of-?"))) == 3, "the notes")
-        self.stop_hosts()
-        data = self.folder / "data"
-        copy = shutil.copytree(data, self.folder / "copy")
-        self.start_hosts()
-        self.wait_until_whole()
-        self.run_vplc("stop", self.plant, "steady")
-        earlier = self.notes()
-        self.wait_for(lambda: len(self.notes() - earlier) == 3, "a note of each host")
-        self.stop_hosts()
-        shutil.rmtree(data)
-        shutil.move(copy, data)
-        self.start_hosts()
-        self.wait_for_state("lost")
-        refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
-        self.assertIn("--force", refused.stderr)
-
-
-class SnapshotTest(AlarmEtcdCase):
-    def notes(self):
-        request = {"key": b"/vplc/mill/disk/", "range_end": b"/vplc/mill/disk0"}
-        body = json.dumps({key: base64.b64encode(text).decode() for key, text in request.items()})
-        with DIRECT.open(self.clients[0] + "/v3/kv/range", body.encode()) as answer:
-            return {each["value"] for each in json.load(answer).get("kvs", [])}
+class PutBack:
+    """Its `notes` are those that the hosts have left of their logs."""
 
     def test_disks_that_are_all_put_back_start_nothing(self):
         self.stop_hosts()
@@ -137,7 +106,24 @@ class SnapshotTest(AlarmEtcdCase):
         shutil.rmtree(data)
         shutil.move(copy, data)
         self.start_hosts()
-        self.wait_for_alarm("a", "its data folder was an older copy")
+        self.wait_for(lambda: "was an older copy" in str(self.status()["hosts"]["a"]), "the alarm")
         self.wait_for_state("lost")
         refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
         self.assertIn("--force", refused.stderr)
+
+
+class OldFoldersTest(PutBack, HostsCase):
+    """There is no etcd, and only the data folders go back."""
+
+    keeps_notes_of_disks = True
+
+    def notes(self):
+        return {note.read_text() for note in self.folder.glob("cache/disk-of-?")}
+
+
+class SnapshotTest(PutBack, AlarmEtcdCase):
+    def notes(self):
+        request = {"key": b"/vplc/mill/disk/", "range_end": b"/vplc/mill/disk0"}
+        body = json.dumps({key: base64.b64encode(text).decode() for key, text in request.items()})
+        with DIRECT.open(self.clients[0] + "/v3/kv/range", body.encode()) as answer:
+            return {each["value"] for each in json.load(answer).get("kvs", [])}
