@@ -9,3 +9,4 @@
 - **Tests.** `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough`, and `KnownBugRunBarrier.APowerCutFindsWholeRunsOfASlowerTask` for what is left.
 - **Expected failure.** `tests/open/cases/fault_keeps_half_of_a_long_run.py`.
 - **Left.** A fault, a cut just after a client's write, and runs that leave no scan at rest for 170 ms. [The design](../run-barrier.md#power-cuts-and-faults) says why.
+- **Fix to try.** The objection to undoing a run does not hold for retained variables that no other task uses. Keep a copy of those from the start of each run, let clients' writes reach both, and have a warm restart take the copy if a run was under way. It doubles their memory, and needs the compiler, the plan of a restart and the path of writes. There was no time for it.

@@ -43,13 +43,14 @@ void ByteCopies::access(const Expression& dereference, bool writes) {
 std::set<std::pair<Memory, Memory>> ByteCopies::all() {
   std::map<const Variable*, std::set<Memory>> by_leader;
   std::set<std::pair<Memory, Memory>> pairs;
-  // The leader stands for all places of one type, so that the pairs do not grow with their square.
+  // One stands for all places of a type, so that the pairs do not grow with their square.
   for (const auto& [pointer, place] : places_) {
     const Variable* const leader = leader_of(pointer);
-    by_leader[leader].insert({leader, place.type, place.lasts});
+    const Variable* const all = &stand_ins_[leader];
+    by_leader[leader].insert({all, place.type, place.lasts});
     if (place.type->fields != nullptr || place.type->is(Kind::pointer)) continue;
-    pairs.emplace(Memory{place.holder, place.type}, Memory{leader, place.type});
-    pairs.emplace(Memory{leader, place.type}, Memory{place.holder, place.type});
+    pairs.emplace(Memory{place.holder, place.type}, Memory{all, place.type});
+    pairs.emplace(Memory{all, place.type}, Memory{place.holder, place.type});
   }
   const auto places_of = [&](const Ends& ends) {
     std::set<Memory> places = ends.places;

@@ -44,6 +44,8 @@ class ByteCopies {
 
   std::multimap<const Variable*, Memory> places_;
   std::map<const Variable*, const Variable*> leaders_;
+  /// By leader, a holder for all that its pointers lead to.
+  std::map<const Variable*, Variable> stand_ins_;
   std::set<std::pair<Ends, Ends>> copies_;
 };
 
