@@ -16,7 +16,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A calm controller with no couplers probes neither itself nor its tie-breaker | [Needless probes](needless-probes.md) |
 | Scale | Crowded hosts pin their own lanes, and a slow lane wakes for all its copies at once | [300 hosts](three-hundred-hosts.md), [30 machines](thirty-machines.md) |
 | Deploys | A pull merges only what is certain | [Certain merges](certain-merges.md) |
-| | What the fixes of 0.9.0 cost, and the checks that failed | [Checks](checks-0.9.0.md) |
+| | What the fixes of 0.9.0 cost, and the checks that failed | [Checks](checks-0.9.0.md), [the interfaces](interfaces-0.9.0.md) |
 | Upgrades | Hosts roll one at a time, and a commit turns new behaviour on | [Levels](levels.md), [taking turns](taking-turns.md) |
 | Programs | Programs become C, which is compiled once and shipped | [The back end](compiler-back-end.md), [shipping code](shipping-code.md) |
 | | A vendor's meaning comes from a recording or a manual, and never from a guess | [Recorded results](recorded-results.md), [vendors' files](vendor-files.md) |

@@ -20,8 +20,14 @@ The rows are from `heaptrack` and `/proc/PID/smaps`.
 | 5 | Stacks, the API and the history | |
 | 30 | After deploys: two more sets of programs and initial images | A trim of all heaps each second found about a third of that free |
 
-**So the goal of 128 MB is missed, and is below the sum of what the host promises:** 48 MB of captures, takeovers with no page fault, and a rollback with no compiler. Nothing here was cut.
+**So the goal of 128 MB is missed, and is below the sum of what the host promises:** 48 MB of captures, takeovers with no page fault, and a rollback with no compiler.
 Packing the reels would cost an estimated 2 µs a scan, and was not built.
+
+After 30 such deploys the largest had 202 MB, and 220 at the peak of two trips of all its couplers.
+
+`heaptrack` showed no leak between the 4th and the 24th deploy, but two kinds of waste. Each of the recorder's states doubled when a deploy added a variable. And initial images were freed into the heaps of threads that never looked again.
+With both mended, 120 controllers of one period had 140 to 148 MB after 30 deploys, against 145 to 157 in a plant that ran beside them.
+Giving back after every small compilation too saved nothing that showed, and doubled a deploy's calls of `madvise`, which can interrupt the lanes.
 
 ## Deploys of a large program
 

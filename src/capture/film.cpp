@@ -13,6 +13,9 @@ void State::play(const Frame& frame, const std::function<void(std::size_t)>& cha
 }
 
 std::span<replica::Line> State::grow_to(std::size_t lines) {
+  // Left to itself, a vector would double for a deploy that adds one variable.
+  constexpr std::size_t kLinesPerSpare = 16;
+  if (lines > lines_.capacity()) lines_.reserve(lines + lines / kLinesPerSpare);
   lines_.resize(lines);
   return lines_;
 }
@@ -23,12 +26,12 @@ void State::play(const Strip& strip) {
 
 void State::load(ByteView bytes) {
   require(bytes.size() % st::kLineBytes == 0 && bytes.size() / st::kLineBytes <= kMostLines);
-  lines_.resize(bytes.size() / st::kLineBytes);
+  grow_to(bytes.size() / st::kLineBytes);
   copy_bytes(bytes, reinterpret_cast<std::uint8_t*>(lines_.data()));
 }
 
 ByteView State::read(std::size_t offset, std::size_t size) {
-  if (offset + size > bytes().size()) lines_.resize((offset + size) / st::kLineBytes + 1);
+  if (offset + size > bytes().size()) grow_to((offset + size) / st::kLineBytes + 1);
   return bytes().subspan(offset, size);
 }
 

@@ -171,6 +171,15 @@ void share_zero_pages(ByteSpan bytes) {
   }
 }
 
+std::shared_ptr<const Bytes> keep_sparsely(Bytes bytes) {
+  share_zero_pages(bytes);
+  const auto let_go = [](Bytes* kept) {
+    give_back(*kept);
+    delete kept;
+  };
+  return {new Bytes(std::move(bytes)), let_go};
+}
+
 void release_idle_libraries() {
   dl_iterate_phdr(release_if_idle, nullptr);
 }

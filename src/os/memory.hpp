@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/bytes.hpp"
 #include "os/shortfalls.hpp"
@@ -13,6 +14,10 @@ std::uint64_t available_memory();
 /// Has each whole page of zeros in this part of the heap stand on the kernel's one zero page. It
 /// then takes no memory, and no page fault to read. Only a write takes both again.
 void share_zero_pages(ByteSpan bytes);
+
+/// Shares the pages of zeros. The others go back to the kernel with the last owner, since they may
+/// by then be in the heap of a thread that has ended.
+std::shared_ptr<const Bytes> keep_sparsely(Bytes bytes);
 
 /// Unmaps the code and constants of the shared libraries that no lane calls. Loading them touched
 /// megabytes, which would stay locked. What is used later comes back by a page fault.

@@ -10,14 +10,17 @@ namespace {
 
 using Any = std::shared_ptr<const void>;
 
-/// Less than this is not worth a thread that stays. A later one uses that heap again.
+/// Less than this is left for the next thread that starts, which uses the same heap.
 constexpr std::size_t kLargeBytes = 4U << 20;
 
-void tidy() {
+/// Whether this thread has taken much memory. If so, it gives back what is free.
+bool tidy_if_large() {
+  if (touched_by_thread() < kLargeBytes) return false;
   try {
     give_back_all_freed();
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the pages just stay.
   }
+  return true;
 }
 
 /// `make` may be used only until `promise` is kept.
@@ -25,9 +28,7 @@ void make_and_stay(const std::function<Any()>& make, std::promise<Any> promise) 
   std::future<void> is_gone;
   try {
     Any made = make();
-    const bool is_large = touched_by_thread() >= kLargeBytes;
-    tidy();
-    if (is_large) {
+    if (tidy_if_large()) {
       std::promise<void> gone;
       is_gone = gone.get_future();
       const void* const address = made.get();
@@ -40,12 +41,12 @@ void make_and_stay(const std::function<Any()>& make, std::promise<Any> promise) 
     }
     promise.set_value(std::move(made));
   } catch (...) {
-    tidy();
+    tidy_if_large();
     return promise.set_exception(std::current_exception());
   }
   if (!is_gone.valid()) return;
   is_gone.wait();
-  tidy();
+  tidy_if_large();
 }
 
 }  // namespace

@@ -92,6 +92,19 @@ TEST(OwnHeap, GivesBackWhatMakingTookAndThenWhatWasMade) {
   EXPECT_TRUE(watcher.expired());
 }
 
+TEST(FreedMemory, GoesBackAtOnceIfItWasKeptSparsely) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer has a heap of its own";
+#endif
+  constexpr std::size_t kBytes = 8U << 20;
+  keep_freed_memory();
+  std::shared_ptr<const Bytes> kept = keep_sparsely(Bytes(kBytes, 1));
+  EXPECT_EQ(*kept, Bytes(kBytes, 1));
+  const std::size_t before = resident("");
+  kept.reset();
+  EXPECT_LT(resident(""), before - kBytes / 2);
+}
+
 TEST(OwnHeap, PassesOnWhatIsThrown) {
   keep_freed_memory();
   const auto fail = []() -> std::shared_ptr<const int> { throw std::out_of_range("no"); };

@@ -250,8 +250,7 @@ std::vector<Loaded> load_programs(const Plant& plant,
       Bytes bytes = initial_image(plant, controller, *compiled);
       bytes.resize(program->initial_image().size());  // What links add begins as zero.
       // A host keeps one for every seat, and most variables begin as zero.
-      os::share_zero_pages(bytes);
-      image = std::make_shared<Bytes>(std::move(bytes));
+      image = os::keep_sparsely(std::move(bytes));
     }
     loaded.push_back({program, image, controller.io.rewired(), changed_settings_of(controller.io)});
   }
