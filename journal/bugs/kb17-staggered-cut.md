@@ -19,5 +19,5 @@
   - It shows that *some* staggered cut stops a controller, and not that 18 of 20 must. That figure is for cuts of a host with several controllers, and one win is enough to count.
   - Records through the field would end it wholly: W would stay paired, and release nothing that the other lacks.
 - **To try next.** Passing records through the field while hosts are parted. That is a new message, and work for couplers. A third host avoids most of it.
-- **Seen again** [on 30 machines](../thirty-machines.md#the-partition), with two standbys in three racks: one cut of a rack, which took a quarter of a second to reach all links, stopped 83 of 9,000 couplers. That case is [fixed](standby-in-a-cut-rack-takes-the-line.md).
+- **Seen again** [on 30 machines](../thirty-machines.md#the-partition), with two standbys in three racks: one cut of a rack, which took a quarter of a second to reach all links, stopped 83 of 9,000 couplers. That case is [fixed](uneven-cut-of-a-rack-stops-lines.md).
 - **Test.** `KnownBugTakeover.AHostOfTwoThatIsCutOffInTwoStepsStopsNothing`, as an expected failure.

@@ -57,6 +57,7 @@ Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths
   const Instant echo_allows = paths.echo_sent + paths.echo_took * kEchoesPerWait;
   claim_at = std::max(claim_at, has_echo ? std::min(echo_allows, blind_until) : blind_until);
   if (cut_off) claim_at = std::max(claim_at, terms_.utmost);
+  claim_at = std::max(claim_at, sight.partners_go_on_by);
   if (is_alone && sight.can_leave_it) claim_at += timing.blind;
   if (now >= claim_at) {
     if (sight.unread_for > timing.knock_retry / 2 && !std::exchange(reread_, true)) return {};
@@ -64,6 +65,9 @@ Detector::Orders Detector::weigh(const Timing& timing, const Sight& sight, Paths
     return {.claim = true};
   }
   look_at_ = claim_at;
+  // The sibling's word may yet come.
+  if (now < sight.partners_go_on_by)
+    look_at_ = std::min(claim_at, std::max(blamed_at(timing, sight), now + timing.knock_retry / 2));
   if (has_echo && !cut_off) return {};
 
   // Another controller's test may answer for this one, so it looks again soon.

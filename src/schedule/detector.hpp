@@ -18,6 +18,9 @@
 //  5. If this lane has stalled, `after_stall`. Hosts that stall together then find each other
 //     again. If the partner's has too, and says that it is back, `Timing::backlog`.
 //  6. The lane's lag has passed, if that is more than the suspicion. Callers put it in their terms.
+//  7. If both its partners are silent, and neither is in its rack, they have had time to go on
+//     without it: a standby waits until the next outputs are overdue, and a primary until they can
+//     wait no longer. So a rack that is losing its links one by one loses to the other two.
 //
 // Nothing here bears on safety, and nothing here sends or reads a clock.
 #pragma once
@@ -68,6 +71,8 @@ class Detector {
     bool has_other_racks = false;
     /// When the host that alone can vote was last heard. kNever if there is no such host.
     Instant voter_heard = kNever;
+    /// The time of rule 7, if that applies.
+    Instant partners_go_on_by = Instant::min();
   };
   struct Orders {
     bool test_field = false;

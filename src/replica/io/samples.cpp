@@ -372,7 +372,14 @@ std::uint64_t Samples::answering_witnesses(Cycle cycle) const {
 SeatIndex Samples::witness_at_hand(Cycle cycle, const StandbySeats& standbys) const {
   const SeatIndex seat = best_witness(standbys);
   const bool is_apart = seat != wire::kNoSeat && seat != context_.spec.seat && seat != standbys[0];
-  return is_apart && witnesses_[seat].asked >= cycle ? seat : wire::kNoSeat;
+  if (!is_apart) return wire::kNoSeat;
+  // If only a rack mate answers, it may be this rack that is being cut off. Its only voter would go
+  // with it.
+  std::uint64_t elsewhere = context_.in_other_racks() & witness_seats();
+  for (const SeatIndex standby : standbys)
+    elsewhere &= standby != wire::kNoSeat ? ~bit(standby) : UINT64_MAX;
+  const bool is_trap = elsewhere != 0 && !has_bit(context_.in_other_racks(), seat);
+  return !is_trap && witnesses_[seat].asked >= cycle ? seat : wire::kNoSeat;
 }
 
 SeatIndex Samples::best_witness(const StandbySeats& members) const {

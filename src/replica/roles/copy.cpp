@@ -4,6 +4,14 @@
 #include "replica/io/reach.hpp"
 
 namespace vplc::replica {
+namespace {
+
+/// A cut takes some tenths of a second to reach all links. A faster controller seldom loses two
+/// partners at once in it, and far more often in a stall, when it has no time to spare.
+constexpr Duration kShortestPeriodInACut = 20ms;
+constexpr int kPeriodsOfACut = 6;
+
+}  // namespace
 
 Copy::Copy(Context& seat_context, Storage& seat_storage)
     : context(seat_context),
@@ -137,6 +145,30 @@ void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {
                   wire::Dismiss{base, asking_epoch, life, rival.life, tell ? epoch : Epoch::none});
 }
 
+/// A rack loses its links one by one. To a copy in it that looks like two deaths in other racks,
+/// which is far rarer. If it went on alone, it would take the newest scans with it.
+Instant Copy::partners_go_on_by() const {
+  const Timing& timing = context.timing;
+  const bool is_primary = wire::seat_of(epoch) == context.spec.seat;
+  const std::uint64_t partners =
+      rivals.seats() | (!is_primary && has_sibling() ? bit(place.sibling) : 0);
+  if (timing.period < kShortestPeriodInACut || context.devices != nullptr ||
+      (partners & ~context.in_other_racks()) != 0)
+    return Instant::min();
+  const Instant next_outputs = due + timing.lead;
+  if (!is_primary) {
+    const bool both_are_silent = has_sibling() && siblings_cycle == 0;
+    return both_are_silent ? next_outputs + timing.frame_retry / 2 : Instant::min();
+  }
+  // One of two standbys is enough, except in a change of the roster.
+  const bool both_are_silent = std::popcount(partners) > 1
+                                   ? agreed == roster()
+                                   : regrouped_at > due - timing.period * kPeriodsOfACut;
+  if (!both_are_silent) return Instant::min();
+  const bool is_served = samples.posts_at(held.cycle) != 0;
+  return next_outputs + timing.utmost - (is_served ? scan_allowance : timing.period);
+}
+
 bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant drained,
                     bool is_covered) {
   if (drained < detector.deadline()) return false;
@@ -178,11 +210,12 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   const Instant voter_heard =
       tie_breaker != 0 ? std::max(tie_breaker_heard, context.heard_from(*Bits(tie_breaker)))
                        : kNever;
-  const auto orders = detector.look(
-      context.timing,
-      {drained, heard, neighbours != 0 || ranks_second, can_leave_it, excused,
-       context.now() - drained, (neighbours & context.in_other_racks()) != 0, voter_heard},
-      context.services.paths);
+  const auto orders =
+      detector.look(context.timing,
+                    {drained, heard, neighbours != 0 || ranks_second, can_leave_it, excused,
+                     context.now() - drained, (neighbours & context.in_other_racks()) != 0,
+                     voter_heard, partners_go_on_by()},
+                    context.services.paths);
   if (orders.knock && !is_primary) {
     context.knock(partner, drained);
     detector.await_answer(context.timing, context.now());

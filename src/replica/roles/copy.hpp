@@ -148,6 +148,8 @@ struct Copy {
   /// A Sync that says where this copy stands as primary.
   [[nodiscard]] wire::Sync announcement(Rival to, wire::Standing standing, Instant now) const;
   void ask_to_give_up(Rival rival, Epoch asking_epoch);
+  /// The time of the detector's rule 7.
+  [[nodiscard]] Instant partners_go_on_by() const;
   /// Whether to claim now, for want of word from `partner`. Tests its own paths first.
   /// `is_covered`: this is the primary, and a standby can take over.
   bool suspects(schedule::Detector& detector, SeatIndex partner, Instant drained,
@@ -232,6 +234,8 @@ struct Copy {
   GapClock gap_clock;
   /// Until then it has its lane's turn. See schedule::Crowding::take_turn.
   Instant turn_ends = Instant::min();
+  /// When it last began to vote a silent standby out.
+  Instant regrouped_at = Instant::min();
   /// Its tests of the field go to each post in turn.
   wire::PostIndex tested_post = 0;
   wire::PostIndex first_tested_post = 0;

@@ -894,6 +894,7 @@ Turn Primary::poll(Instant drained) {
     if (frames_ == Frames::early) release(drained);
     if (drained >= regroup_at() && drained < scan_at()) {
       copy_.take_turn(drained);
+      copy_.regrouped_at = drained;
       return claim();
     }
     const bool ending = should_end_run(drained);
