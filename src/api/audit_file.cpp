@@ -3,6 +3,7 @@
 #include <fstream>
 #include <utility>
 
+#include "api/http/priority.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::api {
@@ -27,8 +28,10 @@ bool ends_within_a_line(const std::filesystem::path& path) {
 
 AuditFile::AuditFile(std::filesystem::path path)
     : path_(std::move(path)),
-      syncer_(kSyncPatience, [this] { sync_written(); }),
-      writer_(kWritePatience, [this] { write_waiting(); }) {}
+      syncer_(
+          kSyncPatience, [this] { sync_written(); }, nice_of(Priority::urgent)),
+      writer_(
+          kWritePatience, [this] { write_waiting(); }, nice_of(Priority::urgent)) {}
 
 void AuditFile::append(const std::string& lines) {
   {

@@ -19,6 +19,7 @@
 #include "base/file.hpp"
 #include "base/handle.hpp"
 #include "client/limits.hpp"
+#include "net/tcp_peer.hpp"
 #include "net/tcp_port.hpp"
 #include "net/udp_socket.hpp"
 #include "os/clock.hpp"
@@ -276,14 +277,14 @@ class Listener::Porter {
         if (errno != EAGAIN && errno != ECONNABORTED) accept_at_ = now + kAcceptAgainAfter;
         return;
       }
-      lobby_.add({socket, peer});
+      lobby_.add({socket, peer, net::is_marked_as_urgent(socket)}, now);
     }
   }
 
   void admit_some() {
     if (!has_room()) return;
     for (Lobby::Guest& guest :
-         lobby_.take(uses_tls_ ? kHandshakesAtOnce : kAdmittedAtOnce, kAdmittedAtOnce)) {
+         lobby_.take(uses_tls_ ? kHandshakesAtOnce : kAdmittedAtOnce, kAdmittedAtOnce, os::now())) {
       // Clients that give up and call again would otherwise leave no time for those that wait.
       if (uses_tls_ && has_hung_up(guest.socket)) {
         close(guest.socket);
@@ -295,11 +296,11 @@ class Listener::Porter {
   }
 
   int milliseconds_to_wait() {
-    if (!lobby_.empty() && has_room()) return 0;
     const Instant now = os::now();
     Instant until = accept_at_ != Instant() ? accept_at_ : now + 1h;
     if (MHD_UNSIGNED_LONG_LONG limit = 0; MHD_get_timeout(daemon_.get(), &limit) == MHD_YES)
       until = now + std::chrono::milliseconds(limit);
+    if (has_room()) until = std::min(until, std::max(now, lobby_.ready_at()));
     for (const auto& [socket, visitor] : visitors_) until = std::min(until, visitor.deadline());
     for (const ClosingSocket& closing : closing_) until = std::min(until, closing.deadline());
     return std::max(

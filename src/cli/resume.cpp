@@ -10,6 +10,7 @@
 #include "cli/single_copy.hpp"
 #include "cli/survey.hpp"
 #include "client/credentials.hpp"
+#include "client/fetch.hpp"
 #include "deploy/rollout/hold.hpp"
 
 namespace vplc::cli {
@@ -137,6 +138,7 @@ client::Reply stop_without_etcd() try {
 }
 
 int stop() {
+  client::make_all_fetches_urgent();
   auto loading = std::async(std::launch::async, [] {
     return std::make_unique<const Session>(plant_file, plant::Access::operate);
   });

@@ -109,6 +109,8 @@ struct Call {
   std::string id;
   /// That id was fetched for this very call, by the host or command that makes it.
   bool has_fresh_id = false;
+  /// It is the question before a stop.
+  bool leads_to_stop = false;
   /// A write is made only while its tag is exposed as writable.
   bool only_exposed = false;
   /// Who asks.

@@ -20,6 +20,11 @@ using namespace std::chrono_literals;
 /// How often a host that is working on a call is asked whether it is still there.
 constexpr Duration kProbeEvery = 500ms;
 
+/// TCP repeats a lost packet after 200 ms, and a first one after a second. So a host that is silent
+/// in a survey is asked again on a new connection.
+constexpr Duration kBetweenTries = 150ms;
+constexpr std::size_t kMostTries = 4;
+
 /// The handshakes of a large plant's status are shared between threads.
 constexpr std::size_t kHostsPerThread = 48;
 constexpr std::size_t kMostThreads = 8;
@@ -89,16 +94,33 @@ std::optional<HostReport> Caller::report(std::uint32_t host, Duration timeout) c
 std::vector<Answer> Caller::survey(std::span<const std::uint32_t> hosts, Duration timeout) const {
   const Instant deadline = Instant::clock::now() + timeout;
   const Call call{.verb = Verb::report};
-  Transport transport(plant_, credentials_);
-  for (const std::uint32_t host : hosts) transport.send(host, call);
+  Fetcher fetcher;
+  std::set<std::uint32_t> silent(hosts.begin(), hosts.end());
+  std::size_t tries = 0;
+  const auto ask = [&] {
+    for (const std::uint32_t host : silent)
+      fetcher.start(host * kMostTries + tries, fetch_of(plant_, credentials_, host, call));
+    ++tries;
+  };
+  ask();
+  Instant ask_at = Instant::clock::now() + kBetweenTries;
   std::vector<Answer> answers;
-  while (!transport.idle()) {
+  while (!silent.empty()) {
     // A host is not down just because this machine spent the time on handshakes.
-    const Instant until =
-        std::max(deadline, Instant::clock::now() + timeout / 2 - transport.slept());
-    if (std::optional<Answer> answer = transport.wait(until)) {
-      answers.push_back(std::move(*answer));
-    } else if (transport.slept() >= timeout / 2) {
+    const Instant until = std::max(deadline, Instant::clock::now() + timeout / 2 - fetcher.slept());
+    // If most are slow, no lost packet is the cause, and more connections would slow them further.
+    const bool may_ask = tries < kMostTries && silent.size() <= answers.size() + 1;
+    if (std::optional<Fetched> ended = fetcher.wait(std::min(until, may_ask ? ask_at : kNever))) {
+      const auto host = static_cast<std::uint32_t>(ended->key / kMostTries);
+      // A host may drop a later connection, and still answer on the first.
+      if (ended->end == Fetched::End::broken && fetcher.awaits(host * kMostTries)) continue;
+      for (std::size_t each = 0; each < tries; ++each) fetcher.cancel(host * kMostTries + each);
+      silent.erase(host);
+      answers.push_back(answer_in(plant_, host, std::move(*ended)));
+    } else if (may_ask && ask_at < until) {
+      ask();
+      ask_at = Instant::clock::now() + kBetweenTries;
+    } else if (fetcher.slept() >= timeout / 2) {
       break;
     }
   }

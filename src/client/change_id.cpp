@@ -73,6 +73,7 @@ std::string sibling_id(const plant::Plant& plant, const Call& change) {
 Call question_before(const Call& change) {
   return {.verb = subject_of(change.verb) == Subject::host ? Verb::host_id : Verb::id,
           .subject = change.subject,
+          .leads_to_stop = is_stop(change),
           .token = change.token};
 }
 

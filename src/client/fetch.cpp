@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/handle.hpp"
+#include "net/tcp_peer.hpp"
 
 namespace vplc::client {
 namespace {
@@ -28,6 +29,7 @@ constexpr int kSilenceOfTheDeadMs = 1500;
 
 /// The way that connected last goes first, so only the first request waits for a dead network.
 std::atomic<bool> twin_goes_first = false;
+std::atomic<bool> all_are_urgent = false;
 
 long whole_milliseconds(Duration time) {
   return std::chrono::ceil<std::chrono::milliseconds>(time).count();
@@ -43,6 +45,7 @@ int prepare_socket(void* data, curl_socket_t socket, curlsocktype /*purpose*/) {
     setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kSilenceOfTheDeadMs,
                sizeof kSilenceOfTheDeadMs);
   }
+  if (fetch.is_urgent || all_are_urgent) net::mark_as_urgent(socket);
   const linger at_once{1, 0};
   if (fetch.resets) setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
   return CURL_SOCKOPT_OK;
@@ -331,6 +334,10 @@ CURLM* new_multi() {
 }
 
 }  // namespace
+
+void make_all_fetches_urgent() {
+  all_are_urgent = true;
+}
 
 std::string percent_encode(const std::string& text) {
   const Handle<char, curl_free> encoded(

@@ -17,6 +17,9 @@ std::string percent_encode(const std::string& text);
 /// The server name by which a TLS handshake asks for that key. opcua/src/hosts.js has it too.
 std::string name_of_key(std::string_view pin);
 
+/// Makes every later Fetch of this process urgent. It is for a command that only stops.
+void make_all_fetches_urgent();
+
 struct Fetch {
   std::string url;
   std::string method = "GET";
@@ -47,6 +50,8 @@ struct Fetch {
   /// A connection that it opens ends with a reset. After an orderly end, the kernel would go on
   /// sending a request that was given up.
   bool resets = false;
+  /// A connection that it opens goes ahead of others at a busy host.
+  bool is_urgent = false;
   /// It has a connection of its own, which is not kept.
   bool connects_anew = false;
   /// For a server that offers HTTP/2, but speaks only gRPC in it.

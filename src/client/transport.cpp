@@ -25,6 +25,7 @@ Fetch fetch_of(const plant::Plant& plant, const Credentials& own, std::uint32_t 
   Fetch fetch = fetch_from(plant, credentials, host, path_of(plant, call));
   // A change goes by the connection of the question before it.
   fetch.resets = is_change(call.verb) || asks_for_id(call.verb);
+  fetch.is_urgent = is_stop(call) || call.leads_to_stop;
   if (call.verb == Verb::programs) {
     // Before the first deploy it has all sources, in base64.
     constexpr std::size_t kMostBytes = 384U << 20;

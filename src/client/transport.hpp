@@ -67,8 +67,6 @@ class Transport final : public Sender {
 
   /// The next call to end, or nothing if none does by `until`.
   std::optional<Answer> wait(Instant until);
-  /// How much of all waiting so far was for the hosts, and not work on this thread.
-  [[nodiscard]] Duration slept() const { return fetcher_.slept(); }
 
  private:
   const plant::Plant& plant_;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <semaphore.h>
-
 #include <atomic>
 
+#include "os/semaphore.hpp"
 #include "os/wakeup.hpp"
 #include "replica/calls/request.hpp"
 
@@ -12,9 +11,8 @@ namespace vplc::host {
 /// A request whose outcome another thread can wait for. It is submitted once.
 class Call final : public replica::Request {
  public:
-  Call();
+  Call() = default;
   Call(const Call&) = delete;
-  ~Call() override;
 
   void finish(replica::Outcome outcome) noexcept override;
 
@@ -35,7 +33,7 @@ class Call final : public replica::Request {
   [[nodiscard]] Duration finished_at() const { return finished_at_; }
 
  private:
-  sem_t finished_;
+  os::Semaphore finished_;
   replica::Outcome outcome_ = replica::Outcome::timed_out;
   Duration finished_at_{};
   std::atomic<bool> released_ = false;

@@ -2,9 +2,12 @@
 
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "os/clock.hpp"
 
@@ -12,6 +15,8 @@ namespace vplc::net {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr int kUrgentService = IPTOS_DSCP_AF41;
 
 tcp_info info_of(int socket) {
   tcp_info info{};
@@ -25,6 +30,21 @@ Duration at_least(std::uint32_t kernel_ms) {
 }
 
 }  // namespace
+
+void mark_as_urgent(int socket) {
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &kUrgentService, sizeof kUrgentService);
+}
+
+bool is_marked_as_urgent(int accepted) {
+  const int on = 1;
+  setsockopt(accepted, IPPROTO_IP, IP_RECVTOS, &on, sizeof on);
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> options{};
+  socklen_t size = options.size();
+  if (getsockopt(accepted, IPPROTO_IP, IP_PKTOPTIONS, options.data(), &size) != 0) return false;
+  int service = 0;
+  std::memcpy(&service, &options[CMSG_LEN(0)], sizeof service);
+  return IPTOS_DSCP(service) == kUrgentService;
+}
 
 Instant opening_of(int socket) {
   const Instant now = os::now();

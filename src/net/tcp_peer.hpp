@@ -14,6 +14,11 @@ Instant opening_of(int socket);
 /// When its latest bytes reached this machine.
 Instant last_arrival_at(int socket);
 
+/// A client gives the connection of a stop DSCP 34, since a host can read that before it has paid
+/// for a handshake. Anybody can, so it must buy little.
+void mark_as_urgent(int socket);
+bool is_marked_as_urgent(int accepted);
+
 /// A client's TCP sends a lost request again even after the client has closed, and sends the close
 /// only once that is acknowledged. So this acknowledges at once, and says how long the close may
 /// then take. That is no time if the request, which was `sent_after` then, cannot have been lost.

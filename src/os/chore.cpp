@@ -6,8 +6,8 @@
 
 namespace vplc::os {
 
-Chore::Chore(Duration patience, std::function<void()> work)
-    : patience_(patience), work_(std::move(work)), thread_([this] { serve(); }) {}
+Chore::Chore(Duration patience, std::function<void()> work, int nice)
+    : patience_(patience), work_(std::move(work)), thread_([this, nice] { serve(nice); }) {}
 
 Chore::~Chore() {
   {
@@ -44,10 +44,9 @@ bool Chore::stuck() const {
   return now() >= stuck_at_;
 }
 
-void Chore::serve() {
-  constexpr int kNice = 10;
+void Chore::serve(int nice) {
   block_all_signals();
-  set_up_thread({.name = "chore", .nice = kNice});
+  set_up_thread({.name = "chore", .nice = nice});
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [&] { return ending_ || done_ < asked_; });

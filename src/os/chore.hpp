@@ -14,7 +14,7 @@ namespace vplc::os {
 class Chore {
  public:
   /// `work` must not throw. One run serves all who have asked before it begins.
-  Chore(Duration patience, std::function<void()> work);
+  Chore(Duration patience, std::function<void()> work, int nice = 10);
   /// Waits for all that has been asked for.
   ~Chore();
 
@@ -28,7 +28,7 @@ class Chore {
  private:
   /// Needs `mutex_`.
   std::uint64_t take_ticket();
-  void serve();
+  void serve(int nice);
 
   const Duration patience_;
   const std::function<void()> work_;

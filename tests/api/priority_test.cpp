@@ -20,7 +20,7 @@ using testing::EndsWith;
 constexpr Address kAnyPort{0x7f000001, 0};
 
 TEST(Priority, OnlyStopsHoldsAndTheStatusAreUrgent) {
-  for (const char* path : {"/v1/status", "/v1/host", "/v1/controllers/c/id"})
+  for (const char* path : {"/v1/status", "/v1/host", "/v1/host/amendments", "/v1/controllers/c/id"})
     EXPECT_EQ(priority_of("GET", path), Priority::urgent) << path;
   EXPECT_EQ(priority_of("POST", "/v1/controllers/c/stop"), Priority::urgent);
   EXPECT_EQ(priority_of("PUT", "/v1/hosts/h/hold"), Priority::urgent);

@@ -25,7 +25,8 @@ Priority priority_of(std::string_view method, std::string_view path) {
   const std::string_view of_controller = action_under("/v1/controllers/");
   const std::string_view of_host = action_under("/v1/hosts/");
   const bool is_urgent =
-      (method == "GET" && (path == "/v1/status" || path == "/v1/host" || of_controller == "/id")) ||
+      (method == "GET" && (path == "/v1/status" || path == "/v1/host" ||
+                           path == "/v1/host/amendments" || of_controller == "/id")) ||
       (method == "POST" && of_controller == "/stop") ||
       (method == "PUT" && (of_host == "/hold" || of_host == "/keep-hold"));
   return is_urgent ? Priority::urgent : Priority::low;
@@ -35,11 +36,14 @@ void outrank_other_programs() {
   urgent_nice = kUrgentNice;
 }
 
+int nice_of(Priority priority) {
+  return priority == Priority::urgent ? urgent_nice.load() : kLowNice;
+}
+
 void enter_api_thread(Priority priority) {
   // With SIGPIPE blocked, a closed peer is an error to return.
   os::block_all_signals();
-  os::set_up_thread(
-      {.name = "api", .nice = priority == Priority::urgent ? urgent_nice.load() : kLowNice});
+  os::set_up_thread({.name = "api", .nice = nice_of(priority)});
 }
 
 }  // namespace vplc::api

@@ -16,6 +16,7 @@ Priority priority_of(std::string_view method, std::string_view path);
 /// Call it before any listener starts, if the lanes have real-time priority. Otherwise urgent
 /// threads rank no higher than the others.
 void outrank_other_programs();
+int nice_of(Priority priority);
 
 /// Makes this one of the API's threads, which take no signals.
 void enter_api_thread(Priority priority);

@@ -27,7 +27,7 @@ bool contain(const std::function<void()>& step) {
 }
 
 Workers::Workers(HttpHandler handler, Priority priority)
-    : handler_(std::move(handler)), priority_(priority) {
+    : handler_(std::move(handler)), priority_(priority), requests_(client::kMaxQueuedRequests) {
   const std::lock_guard lock(mutex_);
   start_thread();
 }
@@ -37,32 +37,29 @@ Workers::~Workers() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  has_request_.notify_all();
+  for (std::size_t left = threads_.size(); left > 0; --left) has_request_.post();
   for (std::thread& thread : threads_) thread.join();
   if (ended_.joinable()) ended_.join();
 }
 
 void Workers::add(std::shared_ptr<Exchange> exchange) {
-  std::unique_lock lock(mutex_);
-  if (requests_.size() >= client::kMaxQueuedRequests) {
-    lock.unlock();
+  if (added_ - taken_ >= requests_.size()) {
     return exchange->answer([](const HttpRequest&) {
       return respond(client::Result::busy, "too many requests are waiting");
     });
   }
-  requests_.push_back(std::move(exchange));
-  has_request_.notify_one();
-  grow();
+  requests_[added_ % requests_.size()] = std::move(exchange);
+  ++added_;
+  has_request_.post();
 }
 
 void Workers::grow() {
   if (busy_ + kSpareThreads > threads_.size()) needed_at_ = os::now();
-  if (requests_.empty() || busy_ < threads_.size() || threads_.size() >= client::kMaxThreads)
-    return;
+  if (busy_ < threads_.size() || threads_.size() >= client::kMaxThreads) return;
   try {
     start_thread();
   } catch (const std::system_error&) {
-    // The request waits for one of those that there are.
+    // The next request waits for one of those that there are.
   }
 }
 
@@ -74,22 +71,23 @@ void Workers::start_thread() {
 
 void Workers::work(Threads::iterator self) {
   enter_api_thread(priority_);
-  std::unique_lock lock(mutex_);
-  while (!stopping_) {
-    if (!requests_.empty()) {
-      const std::shared_ptr<Exchange> exchange = std::move(requests_.front());
-      requests_.pop_front();
+  while (true) {
+    const bool has_request = has_request_.wait_until(os::now() + kLongestIdleness);
+    std::unique_lock lock(mutex_);
+    if (stopping_) return;
+    if (has_request) {
+      std::shared_ptr<Exchange> exchange = std::move(requests_[taken_ % requests_.size()]);
+      ++taken_;
       ++busy_;
       contain([this] { grow(); });
       lock.unlock();
-      contain([&] { exchange->answer(handler_); });
+      contain([&] { std::exchange(exchange, nullptr)->answer(handler_); });
       contain(os::give_back_after_peak);
       lock.lock();
       --busy_;
-    } else if (threads_.size() <= busy_ + kSpareThreads ||
-               os::now() < needed_at_ + kLongestIdleness) {
-      has_request_.wait_for(lock, kLongestIdleness);
-    } else {
+    }
+    if (!stopping_ && threads_.size() > busy_ + kSpareThreads &&
+        os::now() >= needed_at_ + kLongestIdleness) {
       std::thread earlier = std::exchange(ended_, std::move(*self));
       threads_.erase(self);
       lock.unlock();
