@@ -55,6 +55,12 @@ constexpr std::size_t kFirstLanePool = 2;
 /// Longer than the stalls of a CPU, and than the time that it takes to wake.
 constexpr Duration kUndemandingPeriod = 20ms;
 
+/// What a scan with stock devices costs its lanes beyond plant::cpu_of_copies: its witnesses, and
+/// the orders and reports that pass between CPUs. journal/stock-storm.md has the measurements.
+constexpr double kSecondsAroundDevices = 65e-6;
+/// Of plant::cpu_of_devices, which allows for a switch.
+constexpr double kShareOnLoopback = 0.75;
+
 /// In CPUs.
 struct Demand {
   std::array<double, plant::kPeriodClasses> lanes{};
@@ -85,7 +91,12 @@ Demand demand_of(const plant::Plant& plant) {
     for (const SegmentMap& segment : controller.io.segments) {
       demand.field += factor * plant::cpu_of_segment(controller, segment);
     }
-    demand.devices += plant::cpu_of_devices(controller);
+    if (controller.io.is_direct()) {
+      const bool is_here = is_loopback(controller.io.devices.front().address);
+      demand.devices += plant::cpu_of_devices(controller) * (is_here ? kShareOnLoopback : 1);
+      demand.lanes.at(controller.period_class) +=
+          plant::scans_per_second(controller) * kSecondsAroundDevices;
+    }
     demand.field += devices::cpu_of_playing(controller);
     Duration& shortest = demand.shortest_period.at(controller.period_class);
     shortest = std::min(shortest, controller.period);
@@ -108,6 +119,9 @@ struct Pool {
   bool three_copies = false;
   /// So many of its CPUs may be stalled.
   std::size_t reserve = 0;
+  /// Each further CPU helps, even if the fullest stays as full. Lanes that vote for each other lose
+  /// more by sharing one than lanes whose voters are couplers.
+  bool gains_evenly = false;
   std::size_t cpus = fewest;
 
   /// That of the fullest of so many CPUs: 0 where comfort ends, and 1 where it fails.
@@ -115,7 +129,7 @@ struct Pool {
     // Hosts of three racks cannot be kept apart evenly on four CPUs.
     if (three_copies && count == kFewestLaneCpus + 1) --count;
     count -= reserve;
-    const double share = lanes == 0
+    const double share = lanes == 0 || gains_evenly
                              ? 1 / static_cast<double>(count)
                              : std::ceil(static_cast<double>(lanes) / static_cast<double>(count)) /
                                    static_cast<double>(lanes);
@@ -145,7 +159,7 @@ std::vector<Pool> pools_for(const plant::Plant& plant, const Demand& demand,
   const std::size_t lanes = lanes_per_class(plant);
   for (std::uint32_t i = 0; i < polled_classes; ++i) {
     pools.push_back({demand.lanes.at(i), i == 0 ? kFastestLoad : kSlowerLoad, kFewestLaneCpus,
-                     lanes, three_copies});
+                     lanes, three_copies, 0, demand.devices > 0});
   }
   for (Pool& pool : pools) pool.cpus = pool.cpus_for(0);
   // Fields that spin would otherwise take turns on their CPUs.
@@ -171,7 +185,9 @@ void trim(std::vector<Pool>& pools, std::size_t total) {
     pool.cpus = pool.cpus_for(pool.strain(pool.cpus));
   }
   const auto relief = [](const Pool& pool) {
-    return pool.strain(pool.cpus + 1) < pool.strain(pool.cpus) ? pool.strain(pool.cpus) : 0;
+    const bool gains =
+        pool.cpus != pool.lanes && pool.strain(pool.cpus + 1) < pool.strain(pool.cpus);
+    return gains ? pool.strain(pool.cpus) : 0;
   };
   while (cpus_of(pools) < total) {
     Pool& neediest = *std::ranges::max_element(pools, {}, relief);
