@@ -11,6 +11,11 @@ using namespace std::chrono_literals;
 using device::Writing;
 
 constexpr Duration kReopenAfter = 200ms;
+/// A host that is short of CPU loses each connection again, and opening them at once would keep it
+/// short. So after that many in a row have ended within that time, each pause is twice the last.
+constexpr int kShortLinksToRest = 3;
+constexpr Duration kShortLink = 1s;
+constexpr int kMostDoublings = 3;
 constexpr Duration kPatienceForFirstInputs = 2s;
 constexpr int kReadingsToReturn = 3;
 /// One may be lost.
@@ -238,6 +243,7 @@ void Driver::link_up(const Legacy& legacy, Duration patience, Duration delay, In
   link_ = Link{legacy, now, now + patience,
                now,    now, QueueWatch(legacy.input_interval_us * 1us, delay, now)};
   reading_.written = Writing::nothing;
+  linked_at_ = now;
   link_->contested_until = now + watchdog_;
   reading_.is_seamless = false;
   silent_since_ = now + legacy.input_interval_us * 1us;
@@ -378,12 +384,19 @@ void Driver::fail(const std::string& cause, Instant now) {
   // A host that cannot have the address leaves the connection to one that can.
   const bool was_connected = link_ || (station_ && std::exchange(inherited_, {}).consumer != 0);
   if (link_) may_hold_ = may_be_on();
+  // A trial ends the connection on purpose.
+  if (link_ && !proof_.is_on_trial())
+    short_links_ = now - linked_at_ < kShortLink ? short_links_ + 1 : 0;
+  const bool rests = link_ && !proof_.is_on_trial() && short_links_ >= kShortLinksToRest;
   session_.reset();
   link_down();
   // The adapter is free once the old connection has timed out.
-  if (was_connected) eager_until_ = now + 2 * terms_.timeout();
+  if (was_connected) eager_until_ = rests ? now : now + 2 * terms_.timeout();
   haste_ = now < eager_until_ ? device::Haste::pressing : device::Haste::rationed;
   paused_until_ = now + (now < eager_until_ ? std::min(terms_.rpi, kReopenAfter) : kReopenAfter);
+  if (rests)
+    paused_until_ =
+        now + kReopenAfter * (1 << std::min(short_links_ - kShortLinksToRest, kMostDoublings));
   listener_.on_failure(was_connected);
   listener_.on_state("absent: " + cause);
 }

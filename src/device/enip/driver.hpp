@@ -143,6 +143,9 @@ class Driver final : public device::Driver, device::Row {
   Instant paused_until_ = Instant::min();
   /// Until then it tries to open a connection every RPI.
   Instant eager_until_ = Instant::min();
+  /// When its last link began, and how many in a row have soon ended.
+  Instant linked_at_;
+  int short_links_ = 0;
   /// Only an adapter that has long refused or ignored a connection waits for a ration.
   device::Haste haste_ = device::Haste::pressing;
   /// A connection has ended while the adapter may have had outputs, and its fault action may be to

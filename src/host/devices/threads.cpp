@@ -8,11 +8,14 @@
 #include "base/footprint.hpp"
 #include "host/devices/task.hpp"
 #include "os/clock.hpp"
+#include "os/memory.hpp"
 
 namespace vplc::host {
 namespace {
 
 constexpr Duration kBetweenTries = std::chrono::seconds(1);
+/// For the drivers of its first takeover, which would otherwise wait for the kernel to map them.
+constexpr std::size_t kHeapBytes = 1 << 20;
 
 /// What a seat books of a thread. Cyclic devices go on with their connections, so a takeover costs
 /// little more than a scan, and their thread may be twice as full. One death moves only some of the
@@ -34,6 +37,7 @@ double share_of(const replica::Spec& spec) {
 struct DeviceThreads::Thread {
   explicit Thread(const os::ThreadSetup& setup)
       : thread([this, &setup](const std::stop_token& stop) {
+          os::prefault(kHeapBytes);
           os::set_up_thread(setup);
           loop.run(stop);
         }) {}
