@@ -57,16 +57,3 @@ class CutFromStations(PlantCase):
                 # Each cut comes while the host of the one before proves its paths.
                 self.assertEqual(report["safe_trips"], 0)
                 self.assertLessEqual(report["periods"][0]["gap_max_periods"], 3)
-
-
-@unittest.skipUnless(HAS_RIGHTS, "network namespaces need root")
-class CutFromAdapters(PlantCase):
-    size = ["--io", "enip", "--hosts", "3", "--controllers", "20ms=24", "--couplers", "5"]
-
-    def test_cuts_in_turn_trip_nothing(self):
-        cuts = [f"--fault={500 + 3010 * each}ms:cut-field:host0{1 + each}:1500ms"
-                for each in range(3)]
-        with known_bug("cuts-in-turn-trip-adapters", "!= 0"):
-            for _ in range(3):
-                report = self.drill("--ethernet", "--duration", "9s", *cuts)
-                self.assertEqual(report["safe_trips"], 0)

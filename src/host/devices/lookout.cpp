@@ -15,7 +15,7 @@ void Lookout::step(device::Filters& filters, device::Waits& waits, bool goes_on,
   // A thread that is behind has yet to look at its sockets.
   if (waits.woke_at() >= test_ends_at_) {
     if (!is_reached) failed_at_ = now;
-    ways_.end_test();
+    ways_.end_test(now);
     test_ends_at_ = kNever;
   }
   if (!goes_on || test_ends_at_ != kNever) return;

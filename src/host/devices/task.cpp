@@ -253,7 +253,7 @@ void DeviceTask::begin_test(Instant now) {
   failed_ways_.clear_if([](std::size_t) { return true; });
   for (const std::size_t device : Bits(untested_ | served)) note_failed_way(device, now);
   for (auto& [addresses, server] : servers_) {
-    server.ways.end_test();
+    server.ways.end_test(now);
     if ((server.devices & served) != 0 && (server.devices & untested_) == 0)
       server.ways.begin_test(drivers_->filters(), Ways::Means::connection, now, true);
   }

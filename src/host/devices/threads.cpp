@@ -37,8 +37,8 @@ double share_of(const replica::Spec& spec) {
 struct DeviceThreads::Thread {
   explicit Thread(const os::ThreadSetup& setup)
       : thread([this, &setup](const std::stop_token& stop) {
-          os::prefault(kHeapBytes);
           os::set_up_thread(setup);
+          os::prefault(kHeapBytes);
           loop.run(stop);
         }) {}
 

@@ -7,6 +7,7 @@ namespace {
 
 /// That takes two routine tests.
 constexpr Duration kFailedAfter = std::chrono::seconds(3);
+constexpr Duration kLongestHandshake = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -55,10 +56,13 @@ void Ways::begin_test(device::Filters& filters, Means means, Instant now, bool s
   }
 }
 
-void Ways::end_test() {
+void Ways::end_test(Instant now) {
   decided_at_ = kNever;
   for (Way& way : ways_) {
-    if (way.test) way.takes_only_pings = way.has_echoed.value_or(false);
+    // A thread that is behind has answers that it has not read. They must cost no connection.
+    way.take_echo(now);
+    if (way.test && !way.take_connection() && now - tested_at_ >= kLongestHandshake)
+      way.takes_only_pings = way.has_echoed.value_or(false);
     way.test.reset();
     way.ping.reset();
     way.is_reached = false;
@@ -96,6 +100,14 @@ bool Ways::take_result(Way& way, device::Waits& waits, Instant now) {
   way.test.reset();
   way.ping.reset();
   return true;
+}
+
+bool Ways::Way::take_connection() try {
+  if (!test->is_made()) return false;
+  takes_only_pings = false;
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 bool Ways::Way::take_echo(Instant now) {

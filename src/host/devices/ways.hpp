@@ -38,7 +38,7 @@ class Ways {
   [[nodiscard]] std::optional<bool> answered_last_ping() const { return ways_[in_use_].has_echoed; }
   /// It has refused or ignored its last connection, though it answered the ping beside that.
   [[nodiscard]] bool takes_only_pings() const { return ways_[in_use_].takes_only_pings; }
-  void end_test();
+  void end_test(Instant now);
   /// Otherwise `await` and `follow_test` have nothing to do.
   [[nodiscard]] bool is_testing() const;
   void await(device::Waits& waits) const;
@@ -78,6 +78,8 @@ class Ways {
 
     /// Whether the answer to its ping has just come.
     bool take_echo(Instant now);
+    /// Whether its `test` has been accepted.
+    bool take_connection();
     void doubt(Instant now) { unreached_since = std::min(unreached_since, now); }
     [[nodiscard]] bool has_failed(Instant now) const;
   };

@@ -59,7 +59,7 @@ constexpr Duration kUndemandingPeriod = 20ms;
 /// the orders and reports that pass between CPUs. journal/stock-storm.md has the measurements.
 constexpr double kSecondsAroundDevices = 65e-6;
 /// Of plant::cpu_of_devices, which allows for a switch.
-constexpr double kShareOnLoopback = 0.75;
+constexpr double kShareOnLoopback = 0.9;
 
 /// In CPUs.
 struct Demand {
@@ -150,9 +150,11 @@ std::vector<Pool> pools_for(const plant::Plant& plant, const Demand& demand,
                             std::uint32_t polled_classes) {
   const double sleeping = std::reduce(demand.lanes.begin() + polled_classes, demand.lanes.end()) +
                           std::reduce(demand.waking.begin() + polled_classes, demand.waking.end());
+  // No thread of the simulated devices stands in for another.
+  const std::size_t reserve = plant::has_simulated_devices(plant) ? 0 : 1;
   std::vector<Pool> pools{
       {sleeping + demand.devices + kBackgroundCpus, kSleepingLoad, kFewestCpus},
-      {.work = demand.field, .loads = kFieldLoad, .fewest = kFewestCpus, .reserve = 1}};
+      {.work = demand.field, .loads = kFieldLoad, .fewest = kFewestCpus, .reserve = reserve}};
   const bool three_copies = std::ranges::any_of(
       plant.controllers,
       [](const plant::Controller& each) { return plant::copies_of(each, each.seats.size()) > 2; });
@@ -240,7 +242,7 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
   trim(pools, plan.spare.size());
   // Through a switch the simulator has over twice the work, and devices trip when it is behind.
   if (plant::has_simulated_devices(plant) && cpus_of(pools) < plan.spare.size())
-    pools[1].cpus += std::min(pools[1].cpus * 3 / 2, (plan.spare.size() - cpus_of(pools)) / 2);
+    pools[1].cpus += std::min(pools[1].cpus * 2, (plan.spare.size() - cpus_of(pools)) / 2);
   plan.overloaded =
       std::ranges::any_of(pools, [](const Pool& pool) { return pool.strain(pool.cpus) > 1; });
   const auto take = [&](std::size_t count, Duration period) {

@@ -1,5 +1,6 @@
 """One of four Modbus devices is switched off. The primary's host, of four, is drained and put back.
-The controller must stay protected. With --control all devices are on.
+The controller has one standby, and must stay protected.
+With --control all devices are on.
 """
 
 import time
@@ -8,7 +9,8 @@ from cabinet_plant import CONTROL, Plant, controller, give_up, ip_of, modbus, ve
 
 
 devices = "".join(modbus(k, 'own_watchdog = "5s"') for k in range(4))
-with Plant(controller(period="50ms") + devices, "mmmm", hosts="abcd") as p:
+line = controller(period="50ms") + "standbys = 1\n"
+with Plant(line + devices, "mmmm", hosts="abcd") as p:
     p.up()
     if not CONTROL:
         p.set(0, off=True)
