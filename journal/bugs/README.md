@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 178
+## Open: 172
 
 ### Access
 
@@ -27,7 +27,6 @@
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
 - [MQTT devices get needless deaths in deploys and moves of seats](needless-deaths-of-mqtt-devices.md)
-- [A panel's older write once replaced a confirmed setpoint](older-write-replaced-a-setpoint.md)
 - [The Machines panel calls old values live](page-calls-old-pictures-live.md)
 - [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
@@ -43,7 +42,6 @@
 - [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
-- [An old backup from an unfinished deploy is restored by position](old-backup-is-restored-by-position.md)
 - [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [Planning a change of a large program takes a host past 256 MB](planning-a-large-change-passes-256-mb.md)
@@ -59,7 +57,6 @@
 
 - [An adapter's count of latched edges was off by two for a moment](count-of-edges-was-off-by-two.md)
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
-- [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
 - [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
@@ -72,7 +69,6 @@
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A lossy cable at the devices moves the controller again and again](lossy-devices-move-the-controller.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
-- [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
 - [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
@@ -84,8 +80,8 @@
 - [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
 - [The program runs on while an adapter or station gets no outputs](program-runs-on-beside-a-deaf-adapter.md)
 - [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
-- [A silent device that a deploy removes can stay on](removed-silent-device-stays-on.md)
 - [A controller that was stopped and then changed says that its outputs may be on](safe-outputs-raise-an-alarm.md)
+- [A second takeover soon after a shorter period freezes the devices](second-takeover-waits-for-an-ended-lease.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
 - [Stalls of device threads in turn trip the devices](stalls-in-turn-trip-devices.md)
 - [A station gets another's connection and parameters](station-gets-anothers-parameters.md)
@@ -130,7 +126,6 @@
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
-- [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
 - [A host does not start if its cache has no room for a program's code](full-cache-keeps-a-host-off.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
@@ -155,7 +150,6 @@
 - [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
 - [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
-- [One lost packet makes the status call a sound host down](lost-packet-shows-a-host-down.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [One host of 300 passed 256 MB](one-host-of-300-passes-256-mb.md)
 - [The page advises draining every healthy host](page-advises-draining-sound-hosts.md)
@@ -177,6 +171,7 @@
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
+- [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
 - [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
@@ -200,7 +195,6 @@
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [`protected` can rest on a standby that cannot hear an adapter or pass a station's frames](protected-rests-on-a-deaf-standby.md)
-- [A second takeover soon after a shorter period freezes the devices](second-takeover-waits-for-an-ended-lease.md)
 - [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
@@ -218,7 +212,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 996
+## Closed: 1005
 
 ### Access
 
@@ -360,6 +354,7 @@
 - [A panel's older write replaces a later one after a new run, or at another address](new-run-forgets-panels-writes.md)
 - [A new `strings` setting misses open subscriptions](new-strings-setting-misses-subscribers.md)
 - [A tag that had just been born refused MQTT commands](newborn-tag-refuses-commands.md)
+- [A panel's older write once replaced a confirmed setpoint](older-write-replaced-a-setpoint.md)
 - [A tag leads to the member of a structure that is named like its PROGRAM](one-name-for-two-variables.md)
 - [A crashed client's subscriptions locked out all others](opcua-crashed-client-keeps-subscriptions.md)
 - [A delayed OPC UA start can undo a later stop](opcua-delayed-write.md)
@@ -418,6 +413,7 @@
 - [A slow task missed MQTT pulses](slow-task-misses-mqtt-pulse.md)
 - [A stop drops the setpoints that wait ahead of it](stop-drops-the-setpoints-ahead-of-it.md)
 - [A Stop press is refused, or expires behind an earlier one](stop-press-is-refused-or-expires.md)
+- [On a busy CPU a stop waits behind other clients' handshakes](stop-waits-behind-other-clients.md)
 - [Streams end a limited host](streams-end-a-limited-host.md)
 - [A host serves fewer large streams than was promised](streams-share-too-little-room.md)
 - [Streams took a gigabyte](streams-take-a-gigabyte.md)
@@ -550,10 +546,12 @@
 - [Writes landed on a tag that a deploy had withdrawn](n92-write-to-withdrawn-tag.md)
 - [Replacing a host at its own address failed the deploy](new-host-at-the-old-address.md)
 - [A new period delays a slow task](new-period-delays-a-slow-task.md)
+- [A deploy just after a takeover gives a further input 0](new-primary-gives-a-further-input-zero.md)
 - [After `operate.token` was replaced, hosts with no gcc exited while etcd was down](new-token-voids-the-hosts-code.md)
 - [A new variable starts with the value of one that was dropped](new-variable-gets-a-dropped-value.md)
 - [After the roll, no backup succeeds beside event tasks whose runs overlap](no-backup-beside-overlapping-events.md)
 - [Some changes in the number of hosts need controllers stopped](number-of-hosts-needs-a-stop.md)
+- [An old backup from an unfinished deploy is restored by position](old-backup-is-restored-by-position.md)
 - [A backup of 0.4.0 shifts an array whose range has moved](old-backup-shifts-an-array.md)
 - [A command of the earlier release took a committed plant back to the old rules](old-command-lowers-the-level.md)
 - [The earlier release's command put programs back under its own rules](old-command-reverts-language-rules.md)
@@ -678,6 +676,7 @@
 - [A busy port 2222 trips another controller's devices](busy-port-stalls-other-devices.md)
 - [Two changes of primary in a row trip a device](changes-of-primary-use-up-a-watchdog.md)
 - [A forward step of a field's clock tripped couplers](clock-step-trips-couplers.md)
+- [Adapters trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-adapters.md)
 - [Stations trip when their hosts are cut from them in turn, some seconds apart](cuts-in-turn-trip-stations.md)
 - [An adapter's dead connection is awaited for a whole `watchdog`](dead-connection-is-awaited.md)
 - [A device that is switched off is blamed on the other hosts](dead-device-is-blamed-on-hosts.md)
@@ -718,6 +717,7 @@
 - [A connection whose grant was lost passed for the old one](lost-grant-passes-for-the-old-connection.md)
 - [One lost SYN in a drain trips a device](lost-handshake-trips-a-gateway.md)
 - [One lost input packet trips an adapter behind a field](lost-input-trips-an-adapter.md)
+- [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [One lost packet trips a Modbus device on Debian 12's kernel](lost-request-trips-on-older-kernels.md)
 - [Many skipped revisions lock a machine that never left](many-skipped-revisions-lock.md)
 - [A move by the second address gives a device two controllers](move-by-second-address.md)
@@ -763,6 +763,7 @@
 - [Fixed: a field switched off a controller's last voter](removed-coupler-is-last-voter.md)
 - [A removed device that misses one request is left on](removed-device-is-left-on.md)
 - [A removed device wrote over the one that was added at its address](removed-device-writes-over-its-successor.md)
+- [A silent device that a deploy removes can stay on](removed-silent-device-stays-on.md)
 - [Devices that are given by name get each other's outputs](renumbered-devices-swap-outputs.md)
 - [A name that gets another address leaves the old device on](repointed-name-leaves-a-device-on.md)
 - [On loopback, the rest of a batch left after its deadline](rest-of-a-batch-leaves-late.md)
@@ -1112,6 +1113,7 @@
 - [`latch` drops the edges of a short halt](latch-drops-edges-of-a-short-halt.md)
 - [A host on a lossy link fetches one page of the history for ever](lossy-host-fetches-the-history-for-ever.md)
 - [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
+- [One lost packet makes the status call a sound host down](lost-packet-shows-a-host-down.md)
 - [The metrics lacked a cut-off host, and kept the lock of a removed coupler](metrics-differ-from-status.md)
 - [The edge node flapped for ever, with no lasting alarm](n102-edge-node-flaps.md)
 - [A line that halted for its standby had no alert and no event](n107-halt-for-standby-is-untold.md)
@@ -1240,6 +1242,7 @@
 - [One trip was counted in every halted scan](trip-counts-in-every-halted-scan.md)
 - [Trips are miscounted](trips-are-miscounted.md)
 - [Under loss, a standby joined fragments of two encodings of one scan](two-encodings-are-joined.md)
+- [A rack that loses its links one by one takes lines with it](uneven-cut-of-a-rack-stops-lines.md)
 - [A wait for a standby sends no `safe`](wait-for-standby-leaves-devices-on.md)
 - [A deploy that widens a large array starts a storm of takeovers](widened-array-storms-its-lane.md)
 - [Drains and turns count a witness as a standby](witness-counts-as-a-standby.md)
