@@ -14,6 +14,7 @@
 - **Cause.** Work, and not logic. There are next to no claims, and at most an eighth more datagrams than in calm. Each standby's records and acknowledgements take time that the lanes no longer have.
 - **Tried.** While a lane lags, the second standby got only every fourth record. That gave 92, 298 and 482 trips, since it then needs fills, and 27 to 63 claims. It also takes the second standby away just when hosts are in trouble.
 - **Open. No fix** but cheaper scans, or outputs that leave before a standby holds their scan. Any work that standbys add has a slowdown which a lane bears without it and not with it.
+- **With room to spare it does not show.** Twelve simulated hosts on six CPUs that each lose 30% had 6,098 trips with two standbys, and 6,572 with none. They sent 2.3 times their calm datagrams.
 - **A wrong guess.** The simulator's controllers have a standby even with `standbys = 0`, so the test's plant "without" had one. It now says so.
 - **Test.** `KnownBugDeadlines.ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne`.
 - **Expected failure.** `tests/open/cases/slow_spell_trips_more_with_standbys.py`.

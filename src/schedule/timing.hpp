@@ -80,6 +80,8 @@ struct Timing {
   Duration voteless = period * 9 / 2;
   /// How much longer the second standby waits, so that the first one's claim can end.
   Duration stagger = period / 4;
+  /// At such a period, silence more often means lost packets or a cut than a stall or a backlog.
+  bool is_slow = period >= 20ms;
   /// How long a standby that has the votes waits to hear that its sibling will go on with it.
   Duration siblings_word = period / 6;
   /// How often a learner that has been late is asked to answer, before it fills a vacant place.

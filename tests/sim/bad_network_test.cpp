@@ -39,6 +39,32 @@ TEST(BadNetwork, LostFramesTripNothingWhileOtherLinesLoseAnswers) {
   }
 }
 
+// Lost or held records make a lane believe that it lags.
+TEST(BadNetwork, ASegmentGetsItsRepeatsInTimeThoughAcknowledgementsAreLate) {
+  for (const int lost : {2, 3, 4}) {
+    Scenario plant({.standbys = 2,
+                    .couplers = 2,
+                    .period = 100ms,
+                    .clients = 0,
+                    .tuning = {.multicast = false}});
+    plant.world.excuse_deadlines();
+    Network& network = plant.world.network();
+    network.impair({.affects = carrying(wire::Kind::ack), .least_delay = 30ms, .most_delay = 30ms});
+    plant.run_periods(10);
+    int frames = 0;
+    const auto is_lost = [&](const Packet& packet) {
+      const auto frame = message_in<wire::Frame>(parcels_of(packet.datagram).front());
+      return frame && frame->epoch != wire::Epoch::none && packet.to->name == "c1/1" &&
+             frames++ % 20 < lost;
+    };
+    network.impair({.affects = is_lost, .loss = 1});
+    plant.run_periods(100);
+    network.mend();
+    EXPECT_GT(frames, 100);
+    EXPECT_EQ(plant.machine().trips(), 0U) << lost;
+  }
+}
+
 // Hosts 1 and 4 share a rack. The copies are on hosts 0, 1 and 2.
 TEST(BadNetwork, AStandbyInARackThatIsBeingCutOffLeavesTheLineToTheOthers) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {

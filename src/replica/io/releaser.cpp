@@ -148,8 +148,10 @@ void Releaser::poll(Instant now) {
     return;
   }
   schedule::Recovery& recovery = context_.services.recovery;
-  const bool seems_lost = (retries_ + 1 == kMostRetries || recovery.loses_answers(now)) &&
-                          recovery.field_is_prompt(timing, now);
+  const bool is_lossy = timing.is_slow && (recovery.loses_answers(now) || couplers_heard_ != 0);
+  const bool is_last = retries_ + 1 == kMostRetries;
+  const bool seems_lost =
+      (is_last || is_lossy || recovery.loses_answers(now)) && recovery.field_is_prompt(timing, now);
   const bool may_repeat = retries_ == 0 || image_.ledger().final != 0 || seems_lost ||
                           recovery.may_repeat_again(timing, now);
   const std::uint64_t posts = may_repeat ? hold_back(pending()) : 0;
@@ -157,11 +159,15 @@ void Releaser::poll(Instant now) {
   const bool is_first = retries_ == 0 && sender_is_silent();
   if (posts != 0 && (context_.services.spare_effort.spend(std::popcount(posts)) || is_first)) {
     for (const wire::PostIndex post : Bits(posts)) send(post, true);
+    // Some segment of a large plant would soon lose four frames in a row.
+    if (is_last && is_lossy && context_.services.spare_effort.spend(std::popcount(posts))) {
+      for (const wire::PostIndex post : Bits(posts)) send(post, true);
+    }
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
   }
-  retry_at_ = ++retries_ < kMostRetries
-                  ? std::max(now, retry_at_) + timing.frame_retry + context_.lag()
-                  : kNever;
+  // Lost records pass for a lag, which would put the next repeat past the watchdog.
+  const Instant next = is_lossy ? now : std::max(now, retry_at_) + context_.lag();
+  retry_at_ = ++retries_ < kMostRetries ? next + timing.frame_retry : kNever;
 }
 
 void Releaser::repeat_now() {

@@ -6,9 +6,6 @@
 namespace vplc::replica {
 namespace {
 
-/// A cut takes some tenths of a second to reach all links. A faster controller seldom loses two
-/// partners at once in it, and far more often in a stall, when it has no time to spare.
-constexpr Duration kShortestPeriodInACut = 20ms;
 constexpr int kPeriodsOfACut = 6;
 
 }  // namespace
@@ -152,8 +149,7 @@ Instant Copy::partners_go_on_by() const {
   const bool is_primary = wire::seat_of(epoch) == context.spec.seat;
   const std::uint64_t partners =
       rivals.seats() | (!is_primary && has_sibling() ? bit(place.sibling) : 0);
-  if (timing.period < kShortestPeriodInACut || context.devices != nullptr ||
-      (partners & ~context.in_other_racks()) != 0)
+  if (!timing.is_slow || context.devices != nullptr || (partners & ~context.in_other_racks()) != 0)
     return Instant::min();
   const Instant next_outputs = due + timing.lead;
   if (!is_primary) {

@@ -367,6 +367,11 @@ void Follower::on_word(const wire::Word& word, Instant arrived) {
     return;
   }
   if (!paired() || !copy_.has_sibling() || word.group != copy_.base) return;
+  // A sibling that hears nothing from this copy puts its claim off, so one lost word must not do
+  // that.
+  if (word.cycle >= copy_.held.cycle && timing.is_slow &&
+      std::exchange(answered_sibling_in_, copy_.held.cycle) != copy_.held.cycle)
+    copy_.tell_sibling();
   if (word.cycle > copy_.held.cycle && detector_.waiting()) {
     spared_until_ = std::max(spared_until_, arrived + timing.period * 2);
     wait_until(spared_until_);

@@ -69,6 +69,7 @@ class Follower {
   Reach reach_{copy_.has_base()};
   /// The newest cycle that the present primary has named, and when it first did.
   Cycle announced_ = 0;
+  Cycle answered_sibling_in_ = 0;
   Instant announced_at_;
   std::uint16_t announced_fragments_ = 0;
   /// When it first said that the scan after that one is overdue.
