@@ -937,3 +937,15 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `test_presses.py` expects a stop in a halt to be confirmed | Stricter. It adds a restart. The repeat of a stop that was not confirmed is now in `PressBeforeTheCommit` |
 | `AStopRefusesTheStartsThatWereSentBeforeItAndNoLaterOne`, and `value_writes_test.cpp` | As strict. Each former case is there, and other protocols' writes are added |
 | `GiveATagForEachControllerThatMatches` | As strict |
+
+### Panels' turns, notes of disks, and old lines
+
+| Change | Verdict |
+|---|---|
+| `test_a_cycle_is_not_starved_by_a_panel_that_connects_for_each_write`, and the four heirs of `ARepeatGivesWayToAllButACycle` | Stricter for lost writes, and as strict for the repeat. The cycle need only go on at some time, which hid that [a turn held up its client](bugs/turn-holds-up-later-commands.md). Two tests now limit that |
+| `spec/panels/setpoints.pml` | `keeps_later_write` is stricter. `makes_repeat` is weaker: a turn may end at any time, and the repeat is then owed nothing. Only unit and process tests show that a turn gets long enough |
+| `PlantCase.start` deletes the notes in the cache | As strict for the tests that put a disk back, which go on testing the rules that need no note. But it left one clean restart as the only start with a note in these tests. `test_no_power_cut_or_restart_passes_for_that` adds a power cut. Other tests of starts and drills were run once with the notes kept, and only one failed, which puts a disk back |
+| `WrongCalendarTest` left the open bugs, and shares the body of `OldLineTest` | Stricter. It waits for another alarm, and adds that the old line starts nothing |
+| `OldFoldersTest` and `SnapshotTest` share a body | As strict. The first gains the alarm |
+| Three scripts and one `known_bug` are no longer expected to fail | Stricter, since the scripts now run as ordinary tests. The forced button's assertion is the same |
+| `test_large_plant.py` renames the cache where it deleted it | As strict |

@@ -42,7 +42,7 @@ A repeat used to give way only to a change, so that a client which writes in a c
 | Any write | A quick cycle keeps every repeat out: `setpoint-every-write` |
 | Any write, and the cycle's writes wait while the refused panel has its turn. Chosen | A write that waits is not confirmed, so none is lost. It changes nothing, so the machine does not notice |
 
-The first turn lasts 0.4 s, which a panel's write can wait within its second. A panel that is slower gets a longer turn after its second refusal, in which a cycle's writes can fail. A block that changes another value in each cycle never waits, since it may carry a heartbeat. It can now keep a repeat out, which it would have overwritten in its next cycle anyway.
+The first turn lasts 0.4 s, which a panel's write can wait within its second. A panel that is slower gets a longer turn after its second refusal, in which a cycle's writes are refused at once. At first they waited, and [held up the commands behind them](bugs/turn-holds-up-later-commands.md). A block that changes another value in each cycle never waits, since it may carry a heartbeat. It can now keep a repeat out, which it would have overwritten in its next cycle anyway.
 
 ## Where presses lie
 

@@ -60,7 +60,9 @@ Only a record elsewhere can show that. Fields and desks are not there in every p
 
 etcd keeps each write until it is compacted, so a plant makes five a minute at most: about 1 MB a day. A start costs one more request, and none if etcd is known to be down. The note in the cache is one small file, which is replaced every 10 s at most, and never synced: an older note only shows less.
 
-**Nothing can show a snapshot of all machines.** A plant with no etcd has all its hosts on one machine. Take its snapshot at time T. In one history the site then loses power. In the other a write follows, the site loses power, and the snapshot is put back. Every file is then the same in both, with its inode and times. Couplers that have lost power know nothing, and the calendar shows only an outage, which may be of any length. The write's value exists nowhere, so no rule brings it back. A rule could only doubt every start, and then no plant would come back from a power cut by itself. A client that remembers its write is no witness either, since a start cannot wait for it.
+**No file can show a snapshot of all machines.** Take one of each at time T. In one history the site then loses power. In the other a write follows, the site loses power, and the snapshot is put back. Every file is then the same in both, with its inode and times. Couplers that have lost power know nothing, and the calendar shows only an outage, which may be of any length. The write's value exists nowhere, so no rule brings it back. A rule could only doubt every start, and then no plant would come back from a power cut by itself. A client that remembers its write is no witness either, since a start cannot wait for it.
+
+A second model read this. The write cannot be brought back, and no rule works for every plant. But the argument assumes that all state which a host can read goes back. Three witnesses that do not were never tried: a hypervisor's generation id, which changes when a snapshot is restored and not at a boot; a TPM's counter on a real server; and a field's machine that was not put back. Each would only raise the doubt, and only in plants that have it.
 
 ## A restart with no operator
 

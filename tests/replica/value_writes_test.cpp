@@ -91,6 +91,19 @@ TEST_F(Values, APanelThatIsSlowToRepeatGetsALongerTurn) {
   EXPECT_FALSE(waits({1, 0s}, 5s));
 }
 
+TEST_F(Values, NoWriteWaitsForLongerThanAFirstTurn) {
+  const auto is_too_long = [&](Duration time) {
+    return writes_.would_wait_too_long(Write(0, 0s), image_, at(time));
+  };
+  for (const Duration time : {0ms, 100ms, 200ms}) make({0, 0s}, time);
+  refuse({2, 0s, 0, 50}, 300ms);
+  EXPECT_FALSE(is_too_long(300ms));
+  make({0, 0s}, 2s);
+  refuse({2, 0s, 0, 50}, 2300ms);
+  EXPECT_TRUE(is_too_long(4200ms));
+  EXPECT_FALSE(is_too_long(4300ms));
+}
+
 TEST_F(Values, NobodyWaitsWhereThereIsNoCycle) {
   make({1, 0s}, 0s);
   refuse({2, 0s, 0, 50}, 300ms);

@@ -35,7 +35,9 @@ client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   if (request.missed_write) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
     return {.result = client::Result::refused,
-            .message = "it may have been sent before another client wrote that value. Repeat it"};
+            .message =
+                "it may have been sent before another client wrote that value, or a panel has its "
+                "turn to write it. Repeat it"};
   }
   if (request.panel && !request.panel->starts && !request.panel->retired) {
     return {.result = client::Result::refused,

@@ -316,7 +316,10 @@ MaybeOutcome Clients::judge(Request& request, Image& image, Instant now, bool wi
   if (!request.presses.empty() &&
       (!has_room_for(request, image.ledger()) || (winds_down && !presses_only_stops(request))))
     return Outcome::not_yet;
-  if (values_.must_wait(request, image.program(), now)) return Outcome::not_yet;
+  if (values_.must_wait(request, image.program(), now)) {
+    request.missed_write = values_.would_wait_too_long(request, image.program(), now);
+    return request.missed_write ? Outcome::overtaken : Outcome::not_yet;
+  }
   if (!request.panel || request.is_only_stop()) return std::nullopt;
   const bool changes =
       !request.presses.empty() || !wire::change_nothing(request.bytes, image.program());

@@ -222,7 +222,7 @@ class Request {
   ScanId first_entered;
   /// With `repeated`: that attempt was the restart that began this run.
   bool began_run = false;
-  /// Result of a `panel`'s write: it is refused since it may undo another connection's.
+  /// Result of a write: it is refused since it may undo another client's, or spoil a panel's turn.
   bool missed_write = false;
   /// Result of a write: the Ledger::stop_mark that this attempt has made, if any.
   std::uint32_t made_mark = kNoStopMark;

@@ -105,6 +105,10 @@ bool ValueWrites::must_wait(const Request& request, ByteView image, Instant now)
          (!request.intent.stops || has_only_idle_stops(request, image, now));
 }
 
+bool ValueWrites::would_wait_too_long(const Request& request, ByteView image, Instant now) const {
+  return must_wait(request, image, now + kFirstTurn);
+}
+
 bool ValueWrites::has_only_idle_stops(const Request& request, ByteView image, Instant now) const {
   if (values_ == nullptr || request.intent.stop_values.empty()) return false;
   bool is_idle = true;

@@ -3,8 +3,8 @@
 // Modbus carries no time. So a panel's write that changes a value is refused if any other client
 // has written that value since the connection's last answer, since the panel's may have been sent
 // first. A client that writes one value in a cycle would keep out every repeat. So the refused
-// panel gets a turn, in which such writes wait. They change nothing, and are not confirmed
-// meanwhile. spec/panels models this.
+// panel gets a turn, in which such writes wait or are refused. They change nothing, and are not
+// confirmed meanwhile. spec/panels models this.
 #pragma once
 
 #include <array>
@@ -30,6 +30,9 @@ class ValueWrites {
   void note_refused(const PanelCommand& panel, ByteView patches, Instant now);
   /// Whether the write would change nothing in `image`, and would spoil a panel's turn.
   [[nodiscard]] bool must_wait(const Request& request, ByteView image, Instant now) const;
+  /// Whether such a write would wait for longer than a first turn. It is then refused, since its
+  /// client's later commands wait behind it, and one of those may end a movement.
+  [[nodiscard]] bool would_wait_too_long(const Request& request, ByteView image, Instant now) const;
   /// Whether the write's stop values are in `image` already, and only go on with a series. Such a
   /// write says nothing of what an operator wants.
   [[nodiscard]] bool has_only_idle_stops(const Request& request, ByteView image, Instant now) const;

@@ -133,6 +133,19 @@ class SetpointsTest(OrderCase):
         other = self.panel("host2", "102")
         self.get_past(lambda: self.is_made(other, setpoint(7)))
 
+    def test_a_cycle_is_refused_rather_than_held_up_for_a_slow_panel(self):
+        panel, answers = self.panel("host1", "101"), []
+
+        def is_refused_in_a_turn():
+            self.is_made(panel, setpoint(3))
+            until = time.monotonic() + 1.5
+            while time.monotonic() < until:
+                answers.append(self.call(self.link("host2"), "PUT", "tags/Speed", "7"))
+            return any(each["result"] == "refused" and "has its turn" in each["message"]
+                       for each in answers)
+
+        self.wait_for(is_refused_in_a_turn, "a refusal")
+
     def hold_up_through(self, change):
         """Older setpoints arrive one by one while `change` runs. Gives how many were made."""
         held = [self.panel(f"host{n % 3 + 1}", "101") for n in range(24)]

@@ -120,6 +120,19 @@ class OldFoldersTest(PutBack, HostsCase):
     def notes(self):
         return {note.read_text() for note in self.folder.glob("cache/disk-of-?")}
 
+    def test_no_power_cut_or_restart_passes_for_that(self):
+        earlier = self.notes()
+        self.wait_for(lambda: len(self.notes() - earlier) == 3, "a note of each host")
+        for host in "abc":
+            self.kill(host)
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.assertNotIn("was an older copy", str(self.status()))
+        self.stop_hosts()
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.assertNotIn("was an older copy", str(self.status()))
+
 
 class SnapshotTest(PutBack, AlarmEtcdCase):
     def notes(self):
