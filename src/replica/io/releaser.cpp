@@ -158,9 +158,10 @@ void Releaser::poll(Instant now) {
   // Frames that have never left are no repeat, and must not wait for the lane to afford one.
   const bool is_first = retries_ == 0 && sender_is_silent();
   if (posts != 0 && (context_.services.spare_effort.spend(std::popcount(posts)) || is_first)) {
-    for (const wire::PostIndex post : Bits(posts)) send(post, true);
     // Some segment of a large plant would soon lose four frames in a row.
-    if (is_last && is_lossy && context_.services.spare_effort.spend(std::popcount(posts))) {
+    const bool twice =
+        is_last && is_lossy && context_.services.spare_effort.spend(std::popcount(posts));
+    for (int left = twice ? 2 : 1; left > 0; --left) {
       for (const wire::PostIndex post : Bits(posts)) send(post, true);
     }
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
