@@ -61,3 +61,19 @@ Their lanes sleep, so every cache is cold, and own code costs 70 µs a scan. Wor
 | Surveys keep their connections | 0.3 | A kept connection changes how a dead host or network shows |
 | A lane publishes its seats every 50 ms, and not 10 | 0.5 | Calls take their anchors and stop marks from there |
 | The field watches one socket of each group | 5 of 107 | It makes no real host cheaper |
+
+## Again for 0.9.0
+
+One run of the reference plant under `perf`, on a virtual AMD EPYC with AVX-512, gave 35.2 µs for a 2 ms scan with two standbys. **Nothing was changed, and the goal of half of 0.8.0, about 19 µs, is missed.**
+The drill's floor for the same datagrams was 11.4.
+
+| µs a scan | Measured | Its largest parts, by `perf` |
+|---|---|---|
+| The kernel | 17.5 | About half of a send is loopback's delivery to the receiver's socket. Freeing what another CPU has read is 1.4, the route 1.6, waking the field 1.0, and sorting out knocks 0.3 |
+| Own code | 14.8 | Waiting for a seat's lines 3.6, finding and applying changes 2.2, tags 2.0, publishing statuses 0.7. No other function has over 0.7 |
+| Other threads | 2.8 | The API has two fifths, for the drill's own requests and the history. The look for events has a quarter, and the store a fifth |
+
+The kernel alone takes nine tenths of the goal, and each of its items above has been tried. A scan sends 2.4 datagrams, of which one is its frame. So the goal needs [AF_XDP](transport.md), which cannot serve loopback, or fewer datagrams than this protocol has.
+What is left in own code and the other threads is items of about 1% each.
+
+A scan with [stock devices](needless-probes.md) did send datagrams that it had no need of.

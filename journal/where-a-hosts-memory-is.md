@@ -27,7 +27,7 @@ After 30 such deploys the largest had 202 MB, and 220 at the peak of two trips o
 
 `heaptrack` showed no leak between the 4th and the 24th deploy, but two kinds of waste. Each of the recorder's states doubled when a deploy added a variable. And initial images were freed into the heaps of threads that never looked again.
 With both mended, 120 controllers of one period had 140 to 148 MB after 30 deploys, against 145 to 157 in a plant that ran beside them.
-Giving back after every small compilation too saved nothing that showed, and doubled a deploy's calls of `madvise`, which can interrupt the lanes.
+[It still creeps up](bugs/free-memory-creeps-up-with-deploys.md). Giving back after every small compilation too saved nothing that showed, and doubled a deploy's calls of `madvise`, which can interrupt the lanes.
 
 ## Deploys of a large program
 
