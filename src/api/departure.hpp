@@ -18,14 +18,19 @@ class Departure {
  public:
   /// See deploy/rollout/turn.hpp.
   std::atomic<bool> claims_turn = false;
+  /// It has been shut down, or has got its turn to stop.
+  std::atomic<bool> is_under_way = false;
 
   /// Has the host stop without waiting for its turn, and returns once its runs have ended.
   client::Reply shut_down(const std::string& user) {
+    const bool was_stopping = is_under_way.exchange(true);
     {
       const std::scoped_lock lock(mutex_);
       if (!ordered_by_) ordered_by_ = user;
     }
-    return std::shared_future(outcome_).get();
+    client::Reply reply = std::shared_future(outcome_).get();
+    reply.was_stopping = was_stopping;
+    return reply;
   }
 
   [[nodiscard]] std::optional<std::string> ordered_by() const {

@@ -248,6 +248,7 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
 
   std::shared_ptr<const plant::Plant> logged_plant;
   keep_log(log, history, recorder, alarms, host, installer, logged_plant, gate);
+  departure.is_under_way = true;
   // A pulse must end while its controller still runs.
   publisher.end();
   const bool vacated = vacate(host);

@@ -78,7 +78,7 @@ class Shutdown {
   bool run() {
     stop_all();
     // With no host up there was nothing to shut down, and the next boot is the plant's start.
-    if (!ended_.empty()) hold_for_late_hosts();
+    if (has_stopped_a_host_) hold_for_late_hosts();
     const std::map<std::uint32_t, std::string> doubts = doubts_of_unasked();
     for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
       const std::string& name = plant_.hosts[host].name;
@@ -116,6 +116,7 @@ class Shutdown {
       const std::string& name = plant_.hosts[host].name;
       const client::Reply reply = coming.get();
       if (reply.done()) ended_.insert(host);
+      if (reply.done() && !reply.was_stopping) has_stopped_a_host_ = true;
       heirs_.insert(reply.values.begin(), reply.values.end());
       if (!reply.done()) {
         complain(fmt::format("{} may still be running: {}", name, reply.message));
@@ -144,7 +145,7 @@ class Shutdown {
       const Instant now = Instant::clock::now();
       const bool awaits_exit =
           std::ranges::any_of(ended_, [&](auto host) { return answers(host); });
-      const bool awaits_boot = !ended_.empty() && !startable().empty();
+      const bool awaits_boot = has_stopped_a_host_ && !startable().empty();
       if (!(awaits_exit && now < exited_by) && !(awaits_boot && now < booted_by)) return;
       std::this_thread::sleep_for(100ms);
     }
@@ -231,6 +232,8 @@ class Shutdown {
   std::set<std::uint32_t> ended_;
   /// The hosts that others have left their controllers with, by name.
   std::set<std::string> heirs_;
+  /// One that was not stopping anyway. Otherwise the silent hosts have only been quicker to end.
+  bool has_stopped_a_host_ = false;
   bool is_clean_ = true;
 };
 

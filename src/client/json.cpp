@@ -299,6 +299,7 @@ Json describe(const Reply& reply) {
   if (reply.ticket) json["ticket"] = reply.ticket->time_since_epoch().count();
 
   if (reply.passed) json["passed"] = true;
+  if (reply.was_stopping) json["was_stopping"] = true;
   if (reply.other_stop) json["other_stop"] = true;
   if (reply.stop) {
     json["stop"] = {{"mark", reply.stop->mark},
@@ -332,6 +333,7 @@ Reply read_reply(const Json& json) {
   if (json.contains("ticket"))
     reply.ticket = Instant(Duration(json["ticket"].get<Duration::rep>()));
   reply.passed = json.value("passed", false);
+  reply.was_stopping = json.value("was_stopping", false);
   reply.other_stop = json.value("other_stop", false);
   if (const auto stop = json.find("stop"); stop != json.end()) {
     reply.stop = {stop->at("mark").get<std::uint32_t>(), stop->at("follows").get<std::uint32_t>(),

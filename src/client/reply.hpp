@@ -69,6 +69,8 @@ struct Reply {
   bool overtaken = false;
   /// Of a restart that is `done`: the controller was not lost, so nothing was changed.
   bool not_lost = false;
+  /// Of a shutdown that is `done`: the host was on its way out already.
+  bool was_stopping = false;
 
   /// Of a restart, and only on the host that made it: how long ago that scan was saved.
   std::optional<Duration> age;

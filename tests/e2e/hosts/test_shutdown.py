@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 from deploy import test_unheard_hosts
 from deploy.test_behind import AlarmCase
@@ -49,6 +50,17 @@ class ShutdownTest(AlarmCase):
         self.wait_for_state("stopped")
         self.run_vplc("start", self.plant, "steady")
         self.wait_until_whole()
+
+    def test_those_that_overlap_keep_nothing_stopped(self):
+        """As when each rack's UPS gives one. Some find only the host that is the last to end."""
+        self.run_vplc("deploy", self.plant)
+        commands = []
+        while len(commands) < 20 and any(each.poll() is None for each in self.servers.values()):
+            commands.append(self.start("shutdown", self.plant))
+            time.sleep(0.05)
+        for command in commands:
+            command.wait(PATIENCE_SECONDS)
+        self.assertNotIn("comes back stopped", (self.folder / "output.log").read_text())
 
     def test_it_waits_for_such_hosts(self):
         first = self.boot_only_a()

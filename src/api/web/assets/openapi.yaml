@@ -665,6 +665,7 @@ components:
         clock: {type: integer, description: Used between hosts}
         ticket: {type: integer, description: Used between hosts}
         passed: {type: boolean, description: Used between hosts}
+        was_stopping: {type: boolean, description: "Of a shutdown: the host was on its way out already"}
         other_stop: {type: boolean, description: "Of a write with a stop value: the controller's latest stop may be another"}
         stop:
           type: object
