@@ -430,7 +430,9 @@ class Transaction {
     wanted.number = number;
     mark_changes({proposal_.change, proposal_.before, proposal_.after, status, options_.stopped},
                  proposal_.running, wanted);
-    note_dropped_values(proposal_.before, status, proposal_.programs, wanted);
+    std::optional<Revision> goal;
+    if (options_.rollback) goal = archive_.get(proposal_.rollback_goal);
+    note_dropped_values(proposal_.before, status, proposal_.programs, goal, wanted);
   }
 
   void roll_out() {
@@ -523,6 +525,15 @@ class Transaction {
              (programs != proposal_.programs.end() &&
               programs->second[1]->inputs().size > programs->second[0]->inputs().size);
     };
+    const auto leaves_a_drive = [](const auto& each) {
+      return !st::plan_online_change(*each.second[0], *each.second[1]).left_drives().empty();
+    };
+    if (std::ranges::any_of(proposal_.programs, leaves_a_drive)) {
+      throw Recorded(fmt::format(
+          "{}\nA controller keeps its old program until the drive of each axis that moves or goes "
+          "has ended its quick stop",
+          error.what()));
+    }
     if (std::ranges::none_of(proposal_.before.controllers, gains)) throw;
     throw Recorded(fmt::format(
         "{}\nA controller keeps its old program until each new coupler answers that "

@@ -427,12 +427,19 @@ bool Devices::stays_owed(const Image& image, std::size_t removed, Instant now) c
   // It is tried for as long as its own watchdog may keep it on, which is for ever if it has none.
   const Instant silent_from = seen_[removed].stale_at;
   const bool holds_up_twin = (orders_.devices[removed].twins & (in_use_ | joining_)) != 0;
-  if (holds_up_twin || context_.spec.io.device_of(removed)->is_cyclic())
-    return now - kLastAttempt < silent_from;
+  const DeviceMap& device = *context_.spec.io.device_of(removed);
+  if (holds_up_twin || device.is_cyclic()) return now - kLastAttempt < silent_from;
+  // A gateway serves nobody while it waits for a dead unit, so the tries can trip the others.
+  for (const std::size_t other : Bits(in_use_)) {
+    if (seen_[other].tripped_at > silent_from + kLastAttempt &&
+        context_.spec.io.device_of(other)->address == device.address)
+      return false;
+  }
   return !has_bit(context_.self_stopping, removed) || now - kUsualOwnWatchdog < silent_from;
 }
 
 void Devices::note_trip(std::uint8_t number, const ScanFacts& scan) {
+  seen_[number].tripped_at = scan.began;
   context_.activity.note_trip(number);
   if (Observer* const observer = context_.services.observer)
     observer->at_device(context_.spec.id,

@@ -97,6 +97,7 @@ class Devices {
     Instant stale_at = Instant::min();
     /// Since when it has been ordered nothing but its safe values.
     Instant safe_from = kNever;
+    Instant tripped_at = Instant::min();
     /// The readings that a recorder has been told of.
     std::uint32_t recorded = 0;
     /// Before the present scan.
