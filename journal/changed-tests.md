@@ -949,3 +949,15 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `OldFoldersTest` and `SnapshotTest` share a body | As strict. The first gains the alarm |
 | Three scripts and one `known_bug` are no longer expected to fail | Stricter, since the scripts now run as ordinary tests. The forced button's assertion is the same |
 | `test_large_plant.py` renames the cache where it deleted it | As strict |
+
+### Messages, references, axes and devices' own watchdogs
+
+| Change | Verdict |
+|---|---|
+| `write_message_sends_zero_before_it_has_run.py` and `new_variable_gets_a_dropped_ones_value.py` | Stricter. Each former case is there, with more kinds of link, and a second restart |
+| `odd_values_in_connectors.py` | Stricter for the list and the zero. For a reference it asks for less than the expected failure did: a refusal, and not the value. It still fails on any address |
+| The simulator's check of links takes any value while a message is unsent | As strict for every other link. Only the process test judges that time |
+| `ThatMovesAnAxisGivesItsOldDriveAQuickStop`, and the rewired axis's deploy with no `--accept-loss` | Stricter. The warning that they expected has given way to a stop, which they check |
+| The copies of times, and the one-shot with a subscript | As strict. Each former case is now an ordinary test |
+| `ToAShortReadMayStillComeAndThenItsRepeatsIsNoStray` no longer awaits a further request | As strict. Both answers have arrived before the driver reads either |
+| The process tests and the testers' scripts state an `own_watchdog` | As strict. Only their set-up differs. `RollingUpgrade` therefore meets no refusal after its commit. A model tester rolled a plant of 0.8.0 without the key, was refused, and added it with no trip |
