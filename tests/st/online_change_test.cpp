@@ -839,6 +839,20 @@ FUNCTION Copy VAR_INPUT to_, from_ : PVOID; END_VAR MEMCPY(to_, from_, 8); END_F
         << code;
 }
 
+TEST(OnlineChange, TakesNoValueForAnAddressBecauseTwoPointersLeadToIt) {
+  for (const char* code : {"pp := ADR(p); total := pp^^;", "pp := ADR(p); q := pp^; total := q^;",
+                           "list[0] := p; all := ADR(list); total := all^[0]^;"}) {
+    EXPECT_THAT(Edit(program_of("<<|more : INT;>> n, total : DINT; p, q : POINTER TO DINT; "
+                                "pp : POINTER TO POINTER TO DINT; "
+                                "list : ARRAY[0..1] OF POINTER TO DINT; "
+                                "all : POINTER TO ARRAY[0..1] OF POINTER TO DINT;",
+                                "p := ADR(n); " + std::string(code)))
+                    .deploy(),
+                testing::Not(testing::Contains(HasSubstr("keeps in an integer"))))
+        << code;
+  }
+}
+
 TEST(OnlineChange, AsksBeforeTheLastArrayGrowsUnderAnAddress) {
   EXPECT_THAT(Edit("TYPE S : STRUCT a<<|, b>> : DINT; END_STRUCT END_TYPE " +
                    program_of("kept : DWORD; list : ARRAY[1..4] OF S;", "kept := ADR(list[3]);"))

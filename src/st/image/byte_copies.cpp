@@ -11,6 +11,11 @@ const Type* element_of(const Type* type) {
   return type->is(Kind::array) ? element_of(type->element) : type;
 }
 
+bool is_behind_a_pointer(const Expression& place) {
+  return place.op == Op::index ? is_behind_a_pointer(place.operands[0])
+                               : place.op == Op::dereference;
+}
+
 }  // namespace
 
 bool outlasts_call(const Expression& place) {
@@ -75,11 +80,12 @@ ByteCopies::Ends ByteCopies::ends_of(const Expression& address) {
     return {.places = {{holder_of(place), element_of(place.type), outlasts_call(place)}}};
   }
   Ends ends;
+  // An address that is read through a pointer does not lead where that pointer does.
+  if (is_behind_a_pointer(address)) return ends;
   if (const Variable* const holder = holder_of(address)) {
     if (address.type->is(Kind::pointer)) ends.pointers.insert(holder);
     return ends;
   }
-  if (address.op == Op::dereference) return ends;
   for (const Expression& operand : address.operands) {
     Ends more = ends_of(operand);
     ends.places.merge(more.places);
