@@ -14,14 +14,14 @@ struct Turn {
   std::shared_ptr<Loop::Task> task;
   /// As of its last step.
   Waits awaited{};
-  std::size_t devices = 0;
+  Loop::Task::Count count{};
   bool is_taken = true;
   std::optional<Haste> leisure{};
 };
 
 /// Gives the next step's leisure to the task that has waited longest, or wakes when there is some.
-void deal_leisure(std::vector<Turn>& turns, std::size_t devices, Leisure& leisure, Waits& waits) {
-  for (const Haste haste : {Haste::pressing, Haste::rationed}) {
+void deal_leisure(std::vector<Turn>& turns, std::size_t tested, Leisure& leisure, Waits& waits) {
+  for (const Haste haste : {Haste::pressing, Haste::patient}) {
     const auto since = [haste](const Turn& turn) { return turn.awaited.leisure_since(haste); };
     const auto first = std::ranges::min_element(turns, {}, since);
     if (first == turns.end() || since(*first) == kNever) continue;
@@ -29,7 +29,7 @@ void deal_leisure(std::vector<Turn>& turns, std::size_t devices, Leisure& leisur
     const Instant next = leisure.next(haste, since(*first), waits.due(), now);
     waits.until(next);
     if (next > now) continue;
-    leisure.take(haste, devices, now);
+    leisure.take(haste, tested, now);
     first->is_taken = true;
     first->leisure = haste;
     return;
@@ -72,20 +72,23 @@ void Loop::run(const std::stop_token& stop) {
     std::erase_if(turns, [](const Turn& turn) { return !turn.task; });
     if (is_stopping && turns.empty()) return;
     drivers.devices = 0;
+    std::size_t tested = 0;
     // Only now, since one task's step can make another due.
     for (Turn& turn : turns) {
       if (std::exchange(turn.is_taken, false)) {
         turn.awaited.forget();
         turn.task->await(turn.awaited);
-        turn.devices = turn.task->devices();
+        turn.count = turn.task->count();
       }
       waits.add(turn.awaited);
-      drivers.devices += turn.devices;
+      drivers.devices += turn.count.devices;
+      tested += turn.count.tested;
     }
     waits.until(drivers.filters().renew(waits.woke_at()));
-    deal_leisure(turns, drivers.devices, leisure, waits);
+    deal_leisure(turns, tested, leisure, waits);
     waits.add(bell_.get(), POLLIN);
     waits.wait();
+    leisure.note_rest(waits.rest(), waits.woke_at());
     eventfd_t rings = 0;
     if (waits.take(bell_.get())) eventfd_read(bell_.get(), &rings);
   }

@@ -16,11 +16,17 @@ class Loop {
   /// It has drivers, and tends them.
   class Task {
    public:
+    struct Count {
+      std::size_t devices = 1;
+      /// Those of them whose every test takes a turn of Haste::patient.
+      std::size_t tested = 1;
+    };
+
     virtual ~Task() = default;
     /// Whether it wants a step though nothing that it awaits has come. One that shares a
     /// connection with another task always does.
     virtual bool take_turn() { return true; }
-    [[nodiscard]] virtual std::size_t devices() const { return 1; }
+    [[nodiscard]] virtual Count count() const { return {}; }
     virtual void await(Waits& waits) const = 0;
     /// False once it has ended, and has destroyed its drivers.
     virtual bool step(Drivers& drivers, Waits& waits, Instant now) = 0;

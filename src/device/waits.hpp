@@ -23,7 +23,7 @@ class Waits {
     early_ = std::min(early_, early);
   }
   /// For work that can wait for a gap: see leisure.hpp. Whoever has waited longest comes first.
-  void at_leisure(Instant since, Haste haste = Haste::rationed) {
+  void at_leisure(Instant since, Haste haste = Haste::patient) {
     leisure_since_[static_cast<std::size_t>(haste)] = std::min(leisure_since(haste), since);
   }
   /// `events` are poll's. Several may add one descriptor.
@@ -40,7 +40,7 @@ class Waits {
   /// Whether the descriptor was ready. Only the first to ask is told so.
   bool take(int descriptor);
   /// Whether one piece of such work may be done now. It always may, unless a Loop deals them out.
-  bool take_leisure(Haste haste = Haste::rationed) {
+  bool take_leisure(Haste haste = Haste::patient) {
     return !is_dealt_ || (leisure_ == haste && std::exchange(leisure_, std::nullopt));
   }
   void deal(std::optional<Haste> leisure) {
@@ -51,11 +51,14 @@ class Waits {
   [[nodiscard]] bool has_met(const Waits& others) const;
   /// When it last looked at the descriptors.
   [[nodiscard]] Instant woke_at() const { return woke_at_; }
+  /// For how long before that it had nothing to do.
+  [[nodiscard]] Duration rest() const { return rest_; }
 
  private:
   [[nodiscard]] bool is_ready(int descriptor) const;
 
   Instant woke_at_ = Instant::min();
+  Duration rest_{};
   Instant due_ = kNever;
   Instant early_ = kNever;
   /// By Haste.

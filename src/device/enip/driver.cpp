@@ -392,7 +392,7 @@ void Driver::fail(const std::string& cause, Instant now) {
   link_down();
   // The adapter is free once the old connection has timed out.
   if (was_connected) eager_until_ = rests ? now : now + 2 * terms_.timeout();
-  haste_ = now < eager_until_ ? device::Haste::pressing : device::Haste::rationed;
+  haste_ = now < eager_until_ ? device::Haste::pressing : device::Haste::patient;
   paused_until_ = now + (now < eager_until_ ? std::min(terms_.rpi, kReopenAfter) : kReopenAfter);
   if (rests)
     paused_until_ =

@@ -146,8 +146,8 @@ class Driver final : public device::Driver, device::Row {
   /// When its last link began, and how many in a row have soon ended.
   Instant linked_at_;
   int short_links_ = 0;
-  /// Only an adapter that has long refused or ignored a connection waits for a ration.
-  device::Haste haste_ = device::Haste::pressing;
+  /// Of its next try to open one, which is pressing just after a trip.
+  device::Haste haste_ = device::Haste::patient;
   /// A connection has ended while the adapter may have had outputs, and its fault action may be to
   /// hold.
   bool may_hold_ = false;

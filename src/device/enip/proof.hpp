@@ -60,7 +60,7 @@ class Proof {
 
   /// No packet leaves until the first question has been answered.
   [[nodiscard]] device::Haste haste() const {
-    return is_first_question_ ? device::Haste::pressing : device::Haste::rationed;
+    return is_first_question_ ? device::Haste::pressing : device::Haste::patient;
   }
   void ask(device::Waits& waits, Instant now);
   void take(std::optional<bool> runs, Instant now);

@@ -194,7 +194,7 @@ bool DeviceTask::prepare(std::size_t device, Instant now) {
 
 void DeviceTask::join_groups(Instant now) {
   groups_learnt_ = orders.value().groups_learnt;
-  for (std::size_t device = 0; device < devices(); ++device) {
+  for (std::size_t device = 0; device < orders.value().devices.size(); ++device) {
     if (orders.value().devices[device].group != 0) prepare(device, now);
   }
 }
@@ -276,8 +276,9 @@ void DeviceTask::choose_means(Instant now) {
   for (const std::size_t device : Bits(untested_)) {
     const DeviceMap& map = *orders.value().io->device_of(device);
     const std::optional<bool> answers = ways_to(device).answered_last_ping();
-    const bool may_ping = map.enip && !doubts_pings && answers.value_or(true) &&
-                          !means_.take_connection(device, drivers_->devices, now);
+    const bool is_pingable = map.enip && !doubts_pings && answers.value_or(true);
+    pingable_ = is_pingable ? pingable_ | only(device) : pingable_ & ~only(device);
+    const bool may_ping = is_pingable && !means_.take_connection(device, drivers_->devices, now);
     if (may_ping || map.profinet) pinged_ |= only(device);
     if (may_ping && !answers) unknown_ |= only(device);
   }

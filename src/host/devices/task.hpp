@@ -21,7 +21,10 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
       : controller_(std::move(controller)), loopback_(loopback) {}
 
   bool take_turn() override { return is_rung && is_rung.exchange(false); }
-  [[nodiscard]] std::size_t devices() const override { return orders.value().devices.size(); }
+  [[nodiscard]] Count count() const override {
+    const std::size_t devices = orders.value().devices.size();
+    return {devices, devices - std::min(devices, count_bits(pingable_))};
+  }
   void await(device::Waits& waits) const override;
   bool step(device::Drivers& drivers, device::Waits& waits, Instant now) override;
 
@@ -105,6 +108,8 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// Those that get only a ping in this test, and those of them that have never had one.
   CouplerSet pinged_ = 0;
   CouplerSet unknown_ = 0;
+  /// The adapters that are not known to need a connection in each test.
+  CouplerSet pingable_ = 0;
   TestMeans means_;
   Instant silence_judged_at_ = kNever;
 };
