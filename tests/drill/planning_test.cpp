@@ -98,6 +98,16 @@ TEST(CpuPlan, SimulatedDevicesShareTheCpusThatAreLeftOver) {
   EXPECT_GE(plan.spare.size(), 12U);
 }
 
+TEST(CpuPlan, LanesThatVoteForEachOtherShareFewCpus) {
+  const plant::Plant plant =
+      generated({.hosts = 10, .controllers = "2ms=67,10ms=83,100ms=50", .io = plant::IoKind::enip});
+  const CpuPlan plan = plan_cpus(plant, first_cpus(32), true);
+  std::set<std::uint32_t> of_fastest_lanes;
+  for (const os::CpuList& cpus : plan.hosts) of_fastest_lanes.insert(cpus.front());
+  EXPECT_GE(of_fastest_lanes.size(), 8U);
+  EXPECT_GE(plan.spare.size(), 11U);
+}
+
 TEST(CpuPlan, AnyPlantOnAnyMachineKeepsRealTimeLanesOffSpinningCpus) {
   for (const plant::GenerateOptions& options : std::initializer_list<plant::GenerateOptions>{
            {.hosts = 1, .controllers = "1ms=1"},

@@ -59,7 +59,7 @@ constexpr Duration kUndemandingPeriod = 20ms;
 /// the orders and reports that pass between CPUs. journal/stock-storm.md has the measurements.
 constexpr double kSecondsAroundDevices = 65e-6;
 /// Of plant::cpu_of_devices, which allows for a switch.
-constexpr double kShareOnLoopback = 0.9;
+constexpr double kShareOnLoopback = 0.8;
 
 /// In CPUs.
 struct Demand {
