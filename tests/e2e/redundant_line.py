@@ -54,6 +54,7 @@ class RedundantLine(StockLine):
         self.rewrite_plant(self.plant.read_text()
                            .replace('period = "20ms"', f'period = "{self.period_ms}ms"')
                            .replace('watchdog = "200ms"', f'watchdog = "{self.watchdog_ms}ms"')
+                           .replace('"400ms"', f'"{2 * self.watchdog_ms}ms"')
                            .replace("value = 400", f"value = {2 * self.watchdog_ms}"))
         return f"namespaces of {os.getpid()}"
 
