@@ -870,6 +870,16 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 
 ## 0.9.0, by second readers
 
+### Two standbys and pings for stock devices
+
+| Change | Verdict |
+|---|---|
+| `DirectDevices.NeedThreeHostsOrNoStandby`, and the histories that name their hosts by `kHosts` | As strict. On three hosts each has its old limits. The seventh move and `protected` apply only to the new runs on four |
+| `Line` lets two hosts write within a tenth of a period if the writes have sequence numbers | As strict for the devices that the simulator had, which have none. No output of the others may go back either |
+| `off_device_makes_each_drain_degraded.py` and `SpareSeat` state one standby | As strict. That is what they had, and the second is no longer an expected failure |
+| `CutFromAdapters` is no longer an expected failure, and has one drill for three | As strict for each drill, and it also bounds the connections. The repeats only served to show the bug |
+| The Modbus devices of the process tests state an `own_watchdog` | As strict |
+
 ### Stops, disks and waits for a standby
 
 | Change | Verdict |

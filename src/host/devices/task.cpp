@@ -11,6 +11,8 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
+/// Longer than a busy network takes, and well within the time for which a test is followed.
+constexpr Duration kLongestPing = std::chrono::milliseconds(100);
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -26,6 +28,7 @@ void DeviceTask::await(device::Waits& waits) const {
   for (const auto& [device, ear] : ears_) waits.until(ear->listen_by());
   if ((untested_ & pinged_) != 0) waits.at_leisure(tested_at_, device::Haste::pressing);
   if ((untested_ & ~pinged_) != 0) waits.at_leisure(tested_at_);
+  if (awaited_ != 0 && (untested_ & pinged_) == 0) waits.until(awaited_until_);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
@@ -271,8 +274,9 @@ void DeviceTask::choose_means(Instant now) {
   const auto takes_only_pings = [](const auto& each) {
     return each.second.ways.takes_only_pings();
   };
-  const bool doubts_pings = std::ranges::any_of(servers_, takes_only_pings);
-  pinged_ = unknown_ = 0;
+  const bool doubts_pings =
+      means_.distrusts_pings(now) || std::ranges::any_of(servers_, takes_only_pings);
+  pinged_ = unknown_ = awaited_ = unanswered_ = 0;
   for (const std::size_t device : Bits(untested_)) {
     const DeviceMap& map = *orders.value().io->device_of(device);
     const std::optional<bool> answers = ways_to(device).answered_last_ping();
@@ -296,11 +300,23 @@ void DeviceTask::widen_test(std::size_t device, Instant now) {
                                   : Ways::Means::connection;
     if (!is_begun) ways.begin_test(drivers_->filters(), means, now);
     tested_ |= only(device);
+    if (means == Ways::Means::ping && orders.value().io->device_of(device)->enip) {
+      awaited_ |= only(device);
+      awaited_until_ = now + kLongestPing;
+    }
     least_test_ = std::max(least_test_, ways.patience());
   } else {
     ways.fail(now);
   }
   test_judged_at_ = untested_ != 0 ? kNever : os::now() + least_test_;
+}
+
+void DeviceTask::connect_instead(const CouplerSet& adapters, device::Waits& waits, Instant now) {
+  for (const std::size_t device : Bits(adapters & tested_)) {
+    if (!ways_to(device).follow_test(waits, now)) untested_ |= only(device);
+  }
+  pinged_ &= ~untested_;
+  tested_ &= ~untested_;
 }
 
 void DeviceTask::follow_test(device::Waits& waits, Instant now) {
@@ -316,12 +332,11 @@ void DeviceTask::follow_test(device::Waits& waits, Instant now) {
   if (waits.woke_at() >= test_judged_at_) {
     test_judged_at_ = kNever;
     // An adapter whose first ping has had no answer may never answer any.
-    for (const std::size_t device : Bits(std::exchange(unknown_, 0) & tested_)) {
-      if (!ways_to(device).follow_test(waits, now)) untested_ |= only(device);
-    }
-    pinged_ &= ~untested_;
-    tested_ &= ~untested_;
+    connect_instead(std::exchange(unknown_, 0), waits, now);
     report_.has_waited = untested_ == 0;
+  } else if (awaited_ != 0 && (untested_ & pinged_) == 0 && waits.woke_at() >= awaited_until_) {
+    connect_instead(awaited_, waits, now);
+    unanswered_ = std::exchange(awaited_, 0) & untested_;
   }
   is_testing_ = (tested_ | untested_) != 0 || test_judged_at_ != kNever;
   for (auto& [addresses, server] : servers_) {
@@ -340,6 +355,10 @@ void DeviceTask::follow_test(device::Waits& waits, Instant now) {
     tested_ &= ~tested;
     if (is_silent && server.ways.change_over()) reconnect(server, false, now);
   }
+  awaited_ &= tested_ & ~report_.reached;
+  // A later connection only shows that a cut has ended.
+  if ((unanswered_ & report_.reached) != 0 && now < awaited_until_ + kLongestPing)
+    means_.distrust_pings(now);
 }
 
 void DeviceTask::reconnect(Server& server, bool has_moved, Instant now) {

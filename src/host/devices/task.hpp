@@ -72,6 +72,8 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   /// Begins it for that device.
   void widen_test(std::size_t device, Instant now);
   void note_failed_way(std::size_t device, Instant now);
+  /// Lets a connection decide for those of these adapters that have not answered their pings.
+  void connect_instead(const CouplerSet& adapters, device::Waits& waits, Instant now);
   void follow_test(device::Waits& waits, Instant now);
   void reconnect(Server& server, bool has_moved, Instant now);
 
@@ -110,6 +112,10 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   CouplerSet unknown_ = 0;
   /// The adapters that are not known to need a connection in each test.
   CouplerSet pingable_ = 0;
+  /// The adapters whose answer to such a ping is awaited, until when, and those that gave none.
+  CouplerSet awaited_ = 0;
+  Instant awaited_until_;
+  CouplerSet unanswered_ = 0;
   TestMeans means_;
   Instant silence_judged_at_ = kNever;
 };

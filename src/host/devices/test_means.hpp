@@ -23,12 +23,18 @@ class TestMeans {
     last = now;
     return true;
   }
+  /// An adapter has ignored a ping and then taken a connection, as behind a firewall that limits
+  /// pings. For a while all get connections. Those have no second try, so a lossy link still fails.
+  void distrust_pings(Instant now) { pings_again_at_ = now + kDistrust; }
+  [[nodiscard]] bool distrusts_pings(Instant now) const { return now < pings_again_at_; }
 
  private:
   /// So few get one in every test. More share about one in that time.
   static constexpr std::size_t kFewDevices = 4;
   static constexpr Duration kTimePerDevice = std::chrono::seconds(2);
+  static constexpr Duration kDistrust = std::chrono::seconds(30);
 
+  Instant pings_again_at_ = Instant::min();
   std::array<Instant, kMaxDirectDevices> connected_at_{};
   Random random_{static_cast<std::uint64_t>(os::now().time_since_epoch().count())};
 };
