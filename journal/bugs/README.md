@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 172
+## Open: 173
 
 ### Access
 
@@ -40,6 +40,7 @@
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
 - [Cache keeps every program](cache-keeps-every-program.md)
 - [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
+- [Free memory creeps up over hundreds of deploys](free-memory-creeps-up-with-deploys.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
 - [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
@@ -212,7 +213,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 1005
+## Closed: 1013
 
 ### Access
 
@@ -422,6 +423,7 @@
 - [A host that thawed made other hosts' streams stale](thawed-host-blinds-streams.md)
 - [The prescan repeats a subroutine for each JSR](the-prescan-repeats-a-subroutine-for-each-jsr.md)
 - [A deploy of too many names blinds OPC UA](too-many-names-blind-opcua.md)
+- [A panel's turn holds up another client's later commands](turn-holds-up-later-commands.md)
 - [A write of a structure could give a member that is an input](wired-member-written-through-its-parent.md)
 - [A write of a structure clears another variable](write-clears-a-neighbour-in-a-gap.md)
 - [A wrong setting gets a stop refused](wrong-setting-refuses-a-stop.md)
@@ -466,6 +468,7 @@
 - [`vplc coupler` just after a deploy said that the field was not running](deploy-drops-callers-of-a-field.md)
 - [An unrelated deploy makes a valid reference NULL](deploy-empties-a-reference.md)
 - [A deploy freezes a quick sliced task behind a slow one](deploy-freezes-a-quicker-task.md)
+- [A deploy that waits for a drive's quick stop fails with no reason](deploy-hides-its-wait-for-a-drive.md)
 - [A deploy to a controller that only waits gives up half a run](deploy-in-a-wait-gives-up-a-run.md)
 - [A deploy exits with 0, though the host that would start the controller lacks it](deploy-is-not-on-the-members-disks.md)
 - [A deploy with no etcd reached only one machine](deploy-without-etcd-splits-hosts.md)
@@ -628,6 +631,7 @@
 - [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
 - [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
+- [After a rollback, a new variable starts with a dropped one's value](rollback-forgets-dropped-variables.md)
 - [After a recovery, a rollback undoes two deploys and names one](rollback-goes-to-a-namesake.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
 - [A rollback after `--rebalance` undid one deploy too many](rollback-undoes-the-wrong-deploy.md)
@@ -717,6 +721,7 @@
 - [A connection whose grant was lost passed for the old one](lost-grant-passes-for-the-old-connection.md)
 - [One lost SYN in a drain trips a device](lost-handshake-trips-a-gateway.md)
 - [One lost input packet trips an adapter behind a field](lost-input-trips-an-adapter.md)
+- [One ignored ping drops a sound standby](lost-ping-drops-a-sound-standby.md)
 - [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [One lost packet trips a Modbus device on Debian 12's kernel](lost-request-trips-on-older-kernels.md)
 - [Many skipped revisions lock a machine that never left](many-skipped-revisions-lock.md)
@@ -764,6 +769,7 @@
 - [A removed device that misses one request is left on](removed-device-is-left-on.md)
 - [A removed device wrote over the one that was added at its address](removed-device-writes-over-its-successor.md)
 - [A silent device that a deploy removes can stay on](removed-silent-device-stays-on.md)
+- [A removed dead unit trips the others behind its gateway for good](removed-unit-trips-its-neighbours.md)
 - [Devices that are given by name get each other's outputs](renumbered-devices-swap-outputs.md)
 - [A name that gets another address leaves the old device on](repointed-name-leaves-a-device-on.md)
 - [On loopback, the rest of a batch left after its deadline](rest-of-a-batch-leaves-late.md)
@@ -931,6 +937,7 @@
 - [An unfinished stand-in runs if its lines end in a lone CR](unfinished-stand-in-with-old-line-ends.md)
 - [An unrelated block inherits running state](unrelated-block-inherits-state.md)
 - [A user-defined major fault of Logix is a plain call](user-defined-fault-is-a-plain-call.md)
+- [A value that is read through two pointers passes for an address](value-behind-two-pointers-passes-for-an-address.md)
 - [Three vendors' forms were refused, or got no clear message](vendors-forms.md)
 - [A waiting move is dropped for one that is buffered later](waiting-move-is-dropped.md)
 - [A member at %M undid assignments to that memory](wired-memory-undoes-assignment.md)
@@ -1070,6 +1077,7 @@
 - [A returning host vouched for its old state in its first moments](returning-host-answers-too-early.md)
 - [An empty disk catches up too early, or never](seat-catches-up-wrongly.md)
 - [After two moves, new hosts stand in for the only disk](second-move-lets-new-hosts-stand-in.md)
+- [A second shutdown keeps a whole plant stopped](second-shutdown-keeps-the-plant-stopped.md)
 - [A faulted controller with a long period could not be resumed over HTTP](slow-controller-cannot-be-resumed.md)
 - [A power cut loses two seconds, with no alarm before it](sluggish-disk-raises-no-alarm.md)
 - [A start drops a stored value that has lost its `RETAIN`](start-drops-what-lost-its-retain.md)
@@ -1180,6 +1188,7 @@
 - [`verify` called a sound run broken beside a spare that does not record](learner-passes-for-unrecorded-standby.md)
 - [The status shows a coupler's lock only while the program runs](lock-is-hidden-while-stopped.md)
 - [A watchdog of over 65,535 periods was cut short](long-watchdog-cut-short.md)
+- [Lost records put the repeats of frames past the watchdog](lost-records-put-repeats-off.md)
 - [A moved input keeps the old sensor's value](moved-input-keeps-its-value.md)
 - [An MQTT pulse stayed on if the standby died amid it](mqtt-pulse-stays-on-without-a-standby.md)
 - [`trace`, `replay` and `verify` gave wrong names, values and blame](n111-wrong-names-values-and-blame.md)
