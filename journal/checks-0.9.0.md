@@ -41,5 +41,9 @@ The median overhead is 1.03 times that of 0.8.0, which is within its range.
 | 28d50eeb | Lint | One finding of clang-tidy in a test |
 | 28d50eeb | `SlotTest.ASaveThatRacesTheWriterIsNeverStoredInPart`, with the sanitizers | The store added the times of a ledger of filler bytes, which overflowed |
 | 28d50eeb | `ShortageTest`, 10 times in 24 on busy CPUs, for a model tester | A host that had refused a program used up the rest of its memory |
+| 32189e71, not landed | `test_one_connection_outlives_every_fault_of_the_primary` | A thawed host sent a late packet, which the adapter dropped. It now may for four periods at most |
+| a70e3dca | `OnePlan.ARestoreAndAStartAskBeforeTheyBringBackAStaleAddress` | A variable whose address was kept passed for an address |
+| a70e3dca | Two expected failures no longer showed | One bug was fixed. The other needs a single standby, which is no longer the default |
+| a705ef4b | `test_fault_tour` and `web.test_program` | They scale an example's watchdog, but not the `own_watchdog` that it now states |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. That is not mended.

@@ -51,6 +51,7 @@ def describe(period_ms):
         text += "".join("[[controller.device]]" + table for device, table in devices.items()
                         if OWNERS[device] == name)
     text = (text.replace("count = 2 }", 'count = 2, word_order = "low_first" }')
+            .replace('"400ms"', f'"{20 * period_ms}ms"')
             .replace("value = 400", f"value = {20 * period_ms}")
             .replace("outputs_at = 8", "outputs_at = 0")
             .replace("outputs_at = 16", "outputs_at = 8"))
