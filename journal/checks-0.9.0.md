@@ -29,6 +29,21 @@ That build has the first fixes of members, revisions, values and motion. The nex
 The median overhead is 1.03 times that of 0.8.0, which is within its range.
 **The gap at 100 ms got worse in all three runs, from at most 1.07 periods to at most 1.16.** [Held records](bugs/held-record-delays-the-outputs.md) were the cause.
 
+## What the speed work cost the reference plant
+
+Each row is `vplc drill --duration 36s --kills 6`, in turn on one machine. No report had a wrong output. Other tenants held the CPUs for minutes during the first pair.
+
+| Build | Longest gap at 2, 10 and 100 ms | Trips | Takeovers with no fault | Overhead at 2 ms, in µs | Machine stops |
+|---|---|--:|--:|--:|--:|
+| 0.8.0 | No report | | | | |
+| a138d115 | 82.11, 11.05, 1.80 | 576,748 | 74,005 | 69.2 | 2,642 |
+| 0.8.0 | 2.19, 1.66, 1.07 | 27 | 194 | 44.3 | 2 |
+| a138d115 | 1.51, 1.35, 1.07 | 0 | 258 | 40.9 | 0 |
+| 0.8.0 | 1.64, 1.62, 1.06 | 0 | 36 | 39.4 | 0 |
+| a138d115 | 1.89, 2.78, 1.07 | 77 | 465 | 43.8 | 1 |
+
+The gap at 100 ms is back where it was, and the overhead is the same. Each build tripped in its run with a machine stop. **There were more takeovers with no fault in both pairs, and one gap of 2.78 at 10 ms.** Two pairs cannot tell whether the build is to blame.
+
 ## Checks that failed
 
 | Commit | Check | Cause |
@@ -45,5 +60,7 @@ The median overhead is 1.03 times that of 0.8.0, which is within its range.
 | a70e3dca | `OnePlan.ARestoreAndAStartAskBeforeTheyBringBackAStaleAddress` | A variable whose address was kept passed for an address |
 | a70e3dca | Two expected failures no longer showed | One bug was fixed. The other needs a single standby, which is no longer the default |
 | a705ef4b | `test_fault_tour` and `web.test_program` | They scale an example's watchdog, but not the `own_watchdog` that it now states |
+| a138d115 | Some forty tests of the Modbus driver, with the sanitizers | A thread's time of rest overflowed if its next step was due at once |
+| a138d115 | A drill of 9,000 adapters on a machine that stalled badly | Its verdict was "broken". [Not traced](bugs/thousands-of-adapters-overload-a-machine.md) |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. That is not mended.

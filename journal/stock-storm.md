@@ -81,7 +81,18 @@ The builds took turns on a virtual machine of 32 cores, with fresh seeds. In the
 
 The first run of 0.8.0 broke a promise, and no other did. Its connections include about 170 a second of the drill's own clients.
 
-@LONG@
+These ran on another such machine, with a138d115. During the first of them other tenants held its CPUs for 456 s, and 0.8.0's plant of couplers did not start just before.
+
+| Plant | Kills | Trips | Longest gaps | Takeovers with no fault | Machine stops |
+|---|--:|--:|---|--:|--:|
+| 9,000 adapters at `--stretch 5`, for 120 s | 20 | **39,426** | 399, 686, 85 | 27,582 | 220 |
+| 3,000 adapters, for 120 s | 20 | **0** | 3.74, 3.00, 1.33 | 403 | 0 |
+
+**That run of 9,000 broke a promise on order or safe state,** with no wrong output. Only its summary was kept, so [it is not known which](bugs/thousands-of-adapters-overload-a-machine.md).
+Two earlier builds ran 9,000 on quiet machines with no trip while measuring: one through 20 kills, with 6,024 trips in its start, and one with the rations through 5 kills, with none in its start and gaps of 2.00, 1.28 and 1.21.
+In all these runs an overflow could hide from a thread that it was behind. The sanitizer found that afterwards, and the mended build has not been drilled.
+
+**Modbus has gained nothing.** 900 devices at 10 ms on six hosts took 42 µs an exchange with 0.8.0 and 46 now, in one pair of runs with two kills and no trip. Their tests are still connections, about 1,500 a second. A drill of PROFINET at that size gave no report with either build.
 
 ## What stands in the way
 

@@ -90,7 +90,7 @@
 - [The tests of the way need up to eight connections](tests-need-eight-connections.md)
 - [The hosts' own tests of the way trip Modbus devices](tests-of-the-way-trip-modbus-devices.md)
 - [Thousands of adapters on one machine can fall into an overload that lasts](thousands-of-adapters-overload-a-machine.md)
-- [No plant of thousands of stock devices has outlived 20 deaths with no trip](thousands-of-devices-trip-in-deaths.md)
+- [Plants of thousands of stock devices outlive deaths with no trip only in some runs](thousands-of-devices-trip-in-deaths.md)
 - [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
 
 ### Drills and tests
@@ -213,7 +213,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 1013
+## Closed: 1015
 
 ### Access
 
@@ -714,6 +714,7 @@
 - [A field with an empty folder unlocked `stay_safe` couplers](kb6-empty-field-folder-unlocks.md)
 - [A stateful firewall passes the test of UDP port 2222](knock-passes-a-stateful-firewall.md)
 - [A late or repeated reset releases a later lock of a device](late-reset-releases-a-device.md)
+- [A thread for devices that is always a little late hands its controllers over](late-thread-counts-as-stalled.md)
 - [A device that its field had left got no `setup` and no `safe`](left-device-is-neglected.md)
 - [A leftover learner left a cleanly stopped controller `lost`](leftover-learner-hides-clean-stop.md)
 - [A locked machine started when it returned to an earlier field](lock-is-lost-on-return-to-a-field.md)
@@ -782,6 +783,7 @@
 - [At periods of over 10 s, a primary that is cut from its devices stays](slow-controller-stays-cut-off.md)
 - [A slow device whose inputs are needed cannot be added online](slow-device-cannot-be-added.md)
 - [A slow neighbour makes a fast device hold for 3.9 periods](slow-neighbour-delays-a-handover.md)
+- [A slow spell gives adapters no outputs at all](slow-spell-withholds-adapters-outputs.md)
 - [`vplc stop` calls an adapter safe before its timeout](slower-adapter-is-called-safe.md)
 - [A device that splits its answers never comes into service on Linux 6.1](split-answers-wait-for-an-ack.md)
 - [A field that had missed a rollback switched off the right field's couplers](stale-new-field-dismisses-old-one.md)

@@ -12,7 +12,7 @@ void Waits::wait() {
   const timespec limit = os::to_timespec(std::max(due_, now) - now);
   ppoll(watched_.data(), watched_.size(), due_ == kNever ? nullptr : &limit, nullptr);
   woke_at_ = os::now();
-  rest_ = std::max(std::min(due_, woke_at_) - now, Duration());
+  rest_ = std::clamp(due_, now, woke_at_) - now;
   ready_.assign(ready_.size(), false);
   for (const pollfd& each : watched_) {
     if (each.revents == 0) continue;
