@@ -38,7 +38,7 @@ void undo_lowering(const OwnDescription& own) {
   Revision next = repeat_of(found);
   if (!leaves_old_fields_behind(next)) return;
   next.repeats = 0;
-  record_repeat(found, next, "the hosts");
+  record_repeat(found, next, kUserOfHosts);
 }
 
 }  // namespace vplc::deploy

@@ -120,6 +120,21 @@ class Transaction {
     throw;
   }
 
+  /// Whether it has recorded nothing, while others have, and none of those was a deploy. A stop,
+  /// the commit of an upgrade and the hosts themselves record revisions that change no program.
+  [[nodiscard]] bool is_only_behind() const try {
+    const std::uint64_t newest = archive_.newest();
+    if (last_recorded_.number > 0 || proposal_.recovery || newest <= proposal_.newest.number)
+      return false;
+    for (std::uint64_t number = proposal_.newest.number + 1; number <= newest; ++number) {
+      const Revision other = archive_.get(number, Share{});
+      if (other.repeats == 0 && other.user != kUserOfHosts) return false;
+    }
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
  private:
   void delete_old_revisions(std::uint64_t kept) {
     fmt::print("Old revisions deleted: {}\n", archive_.keep_only(kept));
@@ -586,18 +601,27 @@ Result run_deploy(const Options& options) {
   // The command ends here, and taking a large plant apart would be a sixth of its time.
   static Proposal* volatile kept = nullptr;
   static Transaction* volatile kept_transaction = nullptr;
-  kept = new Proposal(options);
-  Proposal& proposal = *kept;
-  const std::unique_ptr<PendingDeploy> pending = std::move(proposal.pending);
-  if (!options.rollback && !options.sign) require_nothing_undone(proposal);
-  const bool changes = review(proposal);
-  if (options.sign) sign_all(*proposal.archive, proposal.newest, changes, options.dry_run);
-  if (!options.dry_run) {
+  for (;;) {
+    kept = new Proposal(options);
+    Proposal& proposal = *kept;
+    const std::unique_ptr<PendingDeploy> pending = std::move(proposal.pending);
+    if (!options.rollback && !options.sign) require_nothing_undone(proposal);
+    const bool changes = review(proposal);
+    if (options.sign) sign_all(*proposal.archive, proposal.newest, changes, options.dry_run);
+    if (options.dry_run) {
+      say_if_held_back(proposal.rebalancing);
+      return Result::done;
+    }
     kept_transaction = new Transaction(proposal, changes);
-    return kept_transaction->run();
+    try {
+      return kept_transaction->run();
+    } catch (const std::runtime_error&) {
+      if (!kept_transaction->is_only_behind()) throw;
+    }
+    fmt::print("A revision that changes no program was recorded meanwhile, so this begins anew.\n");
+    delete kept_transaction;
+    delete kept;
   }
-  say_if_held_back(proposal.rebalancing);
-  return Result::done;
 }
 
 }  // namespace vplc::deploy

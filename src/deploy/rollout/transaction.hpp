@@ -12,6 +12,9 @@ enum class Result : std::uint8_t {
   only_recorded,
 };
 
+/// The author of the revisions that hosts record of their own accord.
+inline constexpr const char* kUserOfHosts = "the hosts";
+
 /// Stores it in this user's name, and returns what it has stored. Throws if the number is taken.
 Revision record_after(const Revision& newest, Revision revision, Archive& archive,
                       const std::string& user = {});

@@ -290,6 +290,22 @@ class FolderTest(DeployCase):
         self.assertNotIn("--rollback", complaint)
         self.assert_runs(3)
 
+    def test_a_deploy_that_only_a_stop_has_overtaken_begins_anew_and_keeps_the_stop(self):
+        self.run_vplc("deploy", self.plant, "--stopped", statuses=(0, 3))
+        self.edit(2, " ".join(f"Spare{number} : INT;" for number in range(2000)))
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "pipesize": 4096}
+        slow = self.enterContext(
+            subprocess.Popen([VPLC, "deploy", self.plant, "--stopped"], text=True, **pipes))
+        os.read(slow.stdout.fileno(), 1)
+        self.run_vplc("stop", self.plant, self.name, statuses=(1, 3))
+        said, complaint = slow.communicate(timeout=PATIENCE_SECONDS)
+        self.assertIn(slow.returncode, (0, 3), complaint)
+        self.assertIn("so this begins anew", said)
+        self.start("up", self.plant)
+        self.wait_for(lambda: self.status_of(self.name)["state"] == "stopped", "the stop")
+        self.run_vplc("start", self.plant, self.name)
+        self.assert_runs(2)
+
     def test_old_revisions_are_deleted_on_request_and_from_the_hosts(self):
         self.up()
         for version in (2, 3, 4):
