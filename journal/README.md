@@ -46,6 +46,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A stop refuses the starts that were sent before it, and presses are a list in the ledger | [One order of commands](one-order-of-commands.md) |
 | | A subscription holds a whole plant, and exposed tags may be patterns | [Many tags](many-tags.md) |
 | | The status says only what it has evidence for | [Proven status](proven-status.md) |
+| | One place calls outputs safe, and the real primary has the last word in the history | [True reports](true-reports.md) |
 | | A full network gets less work, not more | [Crowding](crowding.md) |
 | Tests | Every scan is checked against a reference run, and again from outside | [The checker](checker.md), [simulated devices](device-simulator.md), [the audit](audit.md) |
 | | Tests wait for conditions, and CI starves no plant | [Steady tests](steady-tests.md), [CI in phases](ci-in-phases.md), [tests that changed](changed-tests.md) |

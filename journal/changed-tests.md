@@ -868,6 +868,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 The Modbus devices of the process tests now state an `own_watchdog`, since a deploy needs one. No limit or verdict has changed.
 
+`test_open_page.py` became `test_claims.py`, with no expected failure. Its test of a shutdown passes by a new text, and not because the page knows of the shutdown. `test_values_are_not_live_while_all_hosts_are_frozen` demands `delayed` and then `old`. Two tests of `test_truth.py` follow new texts.
+
 ## 0.9.0, by second readers
 
 ### Two standbys and pings for stock devices

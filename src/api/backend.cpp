@@ -258,6 +258,12 @@ class HostBackend final : public Backend {
          Bits(io.driven_by(loaded->rewired) & seat.activity.locked_couplers)) {
       report.locked_couplers.push_back(io.couplers[index].name);
     }
+    if (seat.state == replica::RunState::stopped || seat.fault) {
+      for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~seat.safe_couplers)) {
+        if (io.couplers[index].outputs.size > 0)
+          report.unconfirmed_couplers.push_back(io.couplers[index].name);
+      }
+    }
     // The locks of the devices that it drives itself are in its state.
     const CouplerSet watched = io.is_direct() ? CouplerSet() : io.driven_by(loaded->rewired);
     for (const std::size_t index : Bits(maybe_locked(seat.activity, watched & ready))) {

@@ -75,7 +75,8 @@ Watch::Watch(const std::vector<std::string>& texts, std::shared_ptr<const Names>
   look();
 }
 
-const std::string* Watch::play(const Frame& frame, const std::shared_ptr<const Names>& names) {
+std::vector<std::string> Watch::play(const Frame& frame,
+                                     const std::shared_ptr<const Names>& names) {
   if (names != names_) follow(names);
   state_.play(frame);
   return look();
@@ -93,11 +94,11 @@ void Watch::follow(std::shared_ptr<const Names> names) {
   }
 }
 
-const std::string* Watch::look() {
-  const std::string* risen = nullptr;
+std::vector<std::string> Watch::look() {
+  std::vector<std::string> risen;
   for (Watched& watched : watched_) {
     const bool holds = watched.condition && watched.condition->holds(state_);
-    if (!std::exchange(watched.holds, holds) && holds && risen == nullptr) risen = &watched.text;
+    if (!std::exchange(watched.holds, holds) && holds) risen.push_back(watched.text);
   }
   return risen;
 }

@@ -31,8 +31,8 @@ class Watch {
   /// One that holds in this state must first cease to.
   Watch(const std::vector<std::string>& texts, std::shared_ptr<const Names> names, State state);
 
-  /// The text of a condition that this frame makes true, or null.
-  const std::string* play(const Frame& frame, const std::shared_ptr<const Names>& names);
+  /// The texts of the conditions that this frame makes true.
+  std::vector<std::string> play(const Frame& frame, const std::shared_ptr<const Names>& names);
 
  private:
   struct Watched {
@@ -43,7 +43,7 @@ class Watch {
   };
 
   void follow(std::shared_ptr<const Names> names);
-  const std::string* look();
+  std::vector<std::string> look();
 
   std::shared_ptr<const Names> names_;
   std::vector<Watched> watched_;

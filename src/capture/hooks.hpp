@@ -5,14 +5,14 @@
 
 namespace vplc::capture {
 
-struct Label;
+struct Met;
 class Recorder;
 
 /// How a Recorder reaches the plant's history. Either may be empty. They must not call it.
 struct Hooks {
   /// A controller's conditions, between semicolons.
   std::function<std::string(const std::string& controller)> conditions;
-  std::function<void(const Label&)> on_condition_met;
+  std::function<void(const Met&)> on_condition_met;
 };
 
 }  // namespace vplc::capture

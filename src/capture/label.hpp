@@ -64,6 +64,13 @@ struct Label {
   }
 };
 
+/// A condition that has turned true. It is the label's `detail`.
+struct Met {
+  Label label;
+  /// The cycle in the id of the capture that has that scan, or 0 if none is kept.
+  Cycle kept_as = 0;
+};
+
 /// The cycle in the id of one of that controller's captures. Throws InputError.
 Cycle cycle_in_id(std::string_view id, std::string_view controller);
 

@@ -12,6 +12,18 @@ constexpr Duration kKeptWithoutCopy = std::chrono::minutes(1);
 
 }  // namespace
 
+void Track::name(std::string controller, Duration period) {
+  // What is left of an aftermath is a time, which takes fewer scans of a longer period.
+  const auto rescale = [&, newest = reel_.newest()](Cycle& last) {
+    if (last <= newest || period <= blank_.period) return;
+    last = newest + scans_in(blank_.period * static_cast<std::int64_t>(last - newest), period);
+  };
+  for (Mark& mark : marks_) rescale(mark.label.last);
+  for (Seen& each : seen_) rescale(each.kept_until);
+  for (auto& [text, until] : told_until_) rescale(until);
+  blank_ = {std::move(controller), period};
+}
+
 void Track::learn(std::uint64_t edition, const std::shared_ptr<const st::Program>& program,
                   bool as_newest) {
   std::erase_if(programs_, [&](const auto& each) {
@@ -30,6 +42,7 @@ std::shared_ptr<const st::Program> Track::program_of(std::uint64_t edition) cons
 
 void Track::give_up() {
   marks_.clear();
+  untold_.clear();
   watch_.reset();
   names_.reset();
   reel_ = {};
@@ -57,8 +70,8 @@ bool Track::add(const replica::TapedScan& scan, const Frame& frame) {
   if (scan.faulted_in > seen(Cause::fault).cycle) notice(Cause::fault, scan.faulted_in);
   if (!watch_) {
     begin_watch();
-  } else if (const std::string* met = watch_->play(frame, names_)) {
-    notice(Cause::condition, frame.cycle, *met);
+  } else {
+    for (const std::string& met : watch_->play(frame, names_)) notice_condition(frame.cycle, met);
   }
   return true;
 }
@@ -73,6 +86,7 @@ void Track::rewind() {
   std::erase_if(marks_, [&](const Mark& mark) {
     return mark.label.cause == Cause::condition && mark.label.cycle > reel_.newest();
   });
+  std::erase_if(untold_, [&](const Met& met) { return met.label.cycle > reel_.newest(); });
   if (Seen& met = seen(Cause::condition); met.kept_as > reel_.newest()) met.kept_as = 0;
   for (Seen& each : seen_) each.cycle = std::min(each.cycle, reel_.newest());
   begin_watch();
@@ -110,29 +124,43 @@ void Track::notice(Cause cause, Cycle cycle, const std::string& detail) {
   last.kept_as = 0;
   // A new copy's ledger tells of what happened long before.
   if (cycle + aftermath < reel_.first() || cycle + span_of(period()) < reel_.newest()) return;
-  if (!last.allowance.spend(1, at_)) {
-    if (cause != Cause::condition || cycle <= told_until_[detail]) return;
-    told_until_[detail] = cycle + aftermath;
-    Label& label = marks_.emplace_back(Mark{label_for(cause, cycle)}).label;
-    label.detail = detail;
-    label.last = 0;
-    return;
-  }
+  if (!last.allowance.spend(1, at_)) return;
   last.kept_as = cycle;
   last.kept_until = cycle + aftermath;
   marks_.push_back({label_for(cause, cycle)});
   marks_.back().label.detail = detail;
 }
 
+void Track::notice_condition(Cycle cycle, const std::string& text) {
+  notice(Cause::condition, cycle, text);
+  const Seen& last = seen(Cause::condition);
+  Cycle& told_until = told_until_[text];
+  if (last.kept_as != cycle && cycle <= told_until) return;
+  Met& met = untold_.emplace_back(Met{label_for(Cause::condition, cycle), last.kept_as});
+  met.label.detail = text;
+  told_until = last.kept_as != 0 ? last.kept_until : met.label.last;
+}
+
+void Track::tell_conditions(News& news) {
+  const auto is_released = [&](const Met& met) { return met.label.cycle <= reel_.released(); };
+  for (const Met& met : untold_) {
+    if (!is_released(met)) break;
+    news.met.push_back(met);
+    for (Mark& mark : marks_) {
+      std::string& detail = mark.label.detail;
+      if (mark.label.cause == Cause::condition && mark.label.cycle == met.kept_as &&
+          std::ranges::count(items_in(detail, SIZE_MAX, {}), met.label.detail) == 0)
+        detail += "; " + met.label.detail;
+    }
+  }
+  std::erase_if(untold_, is_released);
+}
+
 bool Track::review(Mark& mark, bool is_quiet, News& news) {
   Label& label = mark.label;
   const Cycle released = reel_.released();
   const bool is_released = released >= label.cycle;
-  if (label.cause == Cause::condition) {
-    if (!is_released) return false;
-    if (!std::exchange(mark.is_told, true)) news.met.push_back(label);
-    if (label.scans() == 0) return true;
-  }
+  if (label.cause == Cause::condition && !is_released) return false;
   // On a short reel, what follows the cause must not push out what led to it.
   label.shortened = is_released && reel_.has_given_up(label.first) &&
                     reel_.first() + (released - label.cycle) * kSpanPerAftermath >= released;
@@ -150,11 +178,18 @@ void Track::review(Instant now, bool ending, News& news) {
   // A primary that no voter answers goes on with scans that are not released.
   const bool is_quiet = ending || silence > kQuiet ||
                         reel_.newest() > reel_.released() + 2 + scans_in(kQuiet, period());
+  tell_conditions(news);
   for (auto mark = marks_.begin(); mark != marks_.end();)
     mark = review(*mark, is_quiet, news) ? marks_.erase(mark) : mark + 1;
-  reel_.trim(span_of(period()));
+  Cycle span = span_of(period());
+  // A capture that began at a shorter period has more scans than that.
+  for (const Mark& mark : marks_) {
+    if (mark.label.period < period()) span = std::max(span, mark.label.scans());
+  }
+  reel_.trim(span);
   if (silence < kKeptWithoutCopy) return;
   marks_.clear();
+  untold_.clear();
   watch_.reset();
   names_.reset();
   reel_.drop_all();

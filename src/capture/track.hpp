@@ -16,12 +16,12 @@ class Track {
   /// What `review` has found.
   struct News {
     std::vector<Film> films;
-    /// Conditions that have turned true in a released scan. One that is not kept has no scans.
-    std::vector<Label> met;
+    /// Conditions that have turned true in a released scan.
+    std::vector<Met> met;
   };
 
   /// Call it first.
-  void name(std::string controller, Duration period) { blank_ = {std::move(controller), period}; }
+  void name(std::string controller, Duration period);
   /// Scans of that edition may come, for as long as somebody else holds the program.
   void learn(std::uint64_t edition, const std::shared_ptr<const st::Program>& program,
              bool as_newest);
@@ -51,7 +51,6 @@ class Track {
   /// A capture whose last scan has not been released yet.
   struct Mark {
     Label label;
-    bool is_told = false;
     /// What there is of it has been kept, since scans have stopped coming.
     bool is_cut = false;
   };
@@ -67,7 +66,11 @@ class Track {
 
   [[nodiscard]] std::shared_ptr<const st::Program> program_of(std::uint64_t edition) const;
   [[nodiscard]] Label label_for(Cause cause, Cycle cycle) const;
+  /// Begins a capture, unless one has that scan already or the allowance is spent.
   void notice(Cause cause, Cycle cycle, const std::string& detail = {});
+  void notice_condition(Cycle cycle, const std::string& text);
+  /// Tells of the conditions whose scans are released, and names each in its capture.
+  void tell_conditions(News& news);
   /// Returns whether it is done with.
   bool review(Mark& mark, bool is_quiet, News& news);
   /// Forgets what it saw in scans that the reel has dropped.
@@ -89,10 +92,11 @@ class Track {
 
   std::string conditions_;
   std::optional<Watch> watch_;
-  /// For each condition that was met past the allowance, the last scan that its event stands for.
+  /// For each condition that was met, the last scan that its event stands for.
   std::map<std::string, Cycle> told_until_;
   std::array<Seen, static_cast<std::size_t>(Cause::request)> seen_;
   std::vector<Mark> marks_;
+  std::vector<Met> untold_;
 };
 
 }  // namespace vplc::capture

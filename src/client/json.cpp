@@ -131,6 +131,7 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", seat.locked_couplers);
   put_unless_empty(json, "maybe_locked_couplers", seat.maybe_locked_couplers);
+  put_unless_empty(json, "unconfirmed_couplers", seat.unconfirmed_couplers);
   if (seat.stands_still) json["stands_still"] = true;
   put_totals(json, seat.totals);
   if (seat.period != Duration()) json["period_ns"] = seat.period.count();
@@ -182,6 +183,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "outputs_unknown", seat.status.outputs_unknown);
   take_if_present(json, "locked_couplers", seat.locked_couplers);
   take_if_present(json, "maybe_locked_couplers", seat.maybe_locked_couplers);
+  take_if_present(json, "unconfirmed_couplers", seat.unconfirmed_couplers);
   take_if_present(json, "stands_still", seat.stands_still);
   take_totals(json, seat.totals);
 }
@@ -510,24 +512,28 @@ std::string encode_overview(const plant::Plant& plant, const PlantStatus& status
     }
     controller["model"] = plant.controllers[index].model.kind;
     if (tripped_lately(plant.controllers[index])) controller["tripped_lately"] = true;
-    put_totals(controller, status.controllers[index].totals);
+    const ControllerStatus& seen = status.controllers[index];
+    put_unless_empty(controller, "unconfirmed_couplers", seen.unconfirmed_couplers);
+    if (seen.edition != 0) controller["edition"] = std::to_string(seen.edition);
+    put_totals(controller, seen.totals);
   }
   return dump(json);
 }
 
 std::string encode_seat(const plant::Controller& controller, const replica::SeatStatus& seat) {
   Json couplers = Json::array();
-  for (const SegmentMap& segment : controller.io.segments) {
-    for (const std::size_t index : Bits(segment.couplers & controller.io.in_use())) {
-      const CouplerMap& coupler = controller.io.couplers[index];
-      couplers.push_back({{"name", coupler.name},
-                          {"address", format_address(segment.address)},
-                          {"input_bytes", coupler.inputs.size},
-                          {"output_bytes", coupler.outputs.size},
-                          {"watchdog_ms", to_ms(coupler.watchdog)},
-                          {"heard", has_bit(seat.valid_couplers, index)},
-                          {"locked", has_bit(seat.activity.locked_couplers, index)}});
-    }
+  const IoMap& io = controller.io;
+  for (const std::size_t index : Bits(io.in_use())) {
+    const CouplerMap& coupler = io.couplers[index];
+    const NamedAddress& address =
+        io.is_direct() ? io.device_of(index)->address : io.segments[io.segment_of(index)].address;
+    couplers.push_back({{"name", coupler.name},
+                        {"address", format_address(address)},
+                        {"input_bytes", coupler.inputs.size},
+                        {"output_bytes", coupler.outputs.size},
+                        {"watchdog_ms", to_ms(coupler.watchdog)},
+                        {"heard", has_bit(seat.valid_couplers, index)},
+                        {"locked", has_bit(seat.activity.locked_couplers, index)}});
   }
   return dump({{"primary", seat.role == replica::Role::primary},
                {"gap_edges_percent", replica::kGapEdges},

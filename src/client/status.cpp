@@ -73,6 +73,7 @@ ControllerStatus believe_primary(const plant::Controller& controller, const Witn
                           .locked_couplers = primary.seat->locked_couplers};
   status.silent_links = primary.seat->silent_links;
   status.maybe_locked_couplers = primary.seat->maybe_locked_couplers;
+  status.unconfirmed_couplers = primary.seat->unconfirmed_couplers;
   status.stand_ins = primary.seat->stand_ins;
   status.stands_still = primary.seat->stands_still;
   if (!is_running(seat.state)) status.halts = seat.halts;
@@ -371,15 +372,19 @@ void require_proof_of_loss(const plant::Controller& controller, const PlantStatu
   status.stranded = std::move(unsure);
 }
 
-/// Whether a controller whose primary has halted may run on the hosts that could not be asked. A
-/// rival takes over with the voters, and a majority of the seats can begin a new run.
+/// Whether a controller may run on the hosts that could not be asked, though a primary has
+/// answered. A rival takes over with the voters, and a majority of the seats can begin a new run.
 bool may_run_elsewhere(const plant::Controller& controller, const PlantStatus& plant,
                        const ControllerStatus& status, std::size_t unasked) {
-  if (status.state != State::stopped && status.state != State::faulted) return false;
   if (unasked == 0 || !status.primary || !plant.hosts[*status.primary]) return false;
   const replica::SeatStatus* const primary = seat_on(*plant.hosts[*status.primary], controller);
-  return (primary != nullptr && primary->may_be_deposed) ||
-         (!status.silent_couplers.empty() && 2 * unasked > controller.seats.size());
+  const bool may_be_deposed = primary != nullptr && primary->may_be_deposed;
+  const bool lacks_couplers = !status.silent_couplers.empty();
+  // A program that holds its inputs scans on. Its voters may be only late, until those lapse.
+  if (status.state == State::protected_ || status.state == State::degraded)
+    return may_be_deposed && lacks_couplers;
+  if (status.state != State::stopped && status.state != State::faulted) return false;
+  return may_be_deposed || (lacks_couplers && 2 * unasked > controller.seats.size());
 }
 
 }  // namespace

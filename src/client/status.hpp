@@ -53,6 +53,8 @@ struct SeatReport {
   std::vector<std::string> silent_links;
   /// See replica::maybe_locked.
   std::vector<std::string> maybe_locked_couplers;
+  /// While it is halted: those with outputs that have not confirmed their safe values.
+  std::vector<std::string> unconfirmed_couplers;
   /// Its lane is more than kStatusTimeout behind, so all this may no longer be so.
   bool stands_still = false;
   StandIns stand_ins;
@@ -180,6 +182,7 @@ struct ControllerStatus {
   std::vector<std::string> locked_couplers;
   std::vector<std::string> maybe_locked_couplers;
   /// As in its primary's SeatReport.
+  std::vector<std::string> unconfirmed_couplers;
   bool stands_still = false;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;

@@ -53,15 +53,18 @@ capture::Hooks capture_hooks(History& history) {
     }
     return last.text;
   };
-  return {std::move(conditions), [&history](const capture::Label& label) {
-            record_capture(history,
-                           {.controller = label.controller,
-                            .message = "met the condition " + label.detail,
-                            .time = duration_cast<Time>(label.time),
-                            .cycle = label.cycle,
-                            .capture = label.scans() > 0 ? label.id() : ""},
-                           label.id());
-          }};
+  const auto on_met = [&history](const capture::Met& met) {
+    const capture::Label& label = met.label;
+    const capture::Label kept{.controller = label.controller, .cycle = met.kept_as};
+    record_capture(history,
+                   {.controller = label.controller,
+                    .message = "met the condition " + label.detail,
+                    .time = duration_cast<Time>(label.time),
+                    .cycle = label.cycle,
+                    .capture = met.kept_as != 0 ? kept.id() : ""},
+                   label.id());
+  };
+  return {std::move(conditions), on_met};
 }
 
 void record_conditions(History& history, const std::string& controller,

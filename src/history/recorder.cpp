@@ -211,6 +211,7 @@ void Recorder::look_for_losses() try {
                       .time = first->second},
                      run_topic(controller),
                      "lost"});
+    history_.record({{.time = first->second}, loss_topic(controller), "lost"});
   }
   // Unless there has been a new sign meanwhile.
   if (all_run) surveys_left_.compare_exchange_strong(left, 0);

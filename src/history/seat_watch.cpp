@@ -15,6 +15,10 @@ namespace {
 using replica::RunState;
 using Look = SeatWatch::Look;
 
+std::string topic_of(std::string_view name, const plant::Controller& controller) {
+  return fmt::format("{}/{}", name, controller.name);
+}
+
 Event event_of(const Look& look, std::string kind, std::string message, Time time) {
   return {.kind = std::move(kind),
           .controller = look.controller.name,
@@ -52,7 +56,7 @@ CouplerSet from_state(const std::string& state) {
 /// primary when the trouble began.
 void record_couplers(History& history, const Look& look, const char* begins, const char* ends,
                      CouplerSet couplers, Time time) {
-  const std::string topic = fmt::format("{}/{}", begins, look.controller.name);
+  const std::string topic = topic_of(begins, look.controller);
   const CouplerSet before = from_state(history.state_of(topic));
   if (const CouplerSet ended = before & ~couplers & look.driven; ended != 0) {
     history.record({of_couplers(look, ends, ended, time), topic, to_state(before & couplers)});
@@ -68,7 +72,7 @@ void record_links(History& history, const Look& look, Time time) {
       fmt::format("has no valid values from {}", name_some(senders, senders.size()));
   history.record({senders.empty() ? event_of(look, "links_back", "has valid links again", time)
                                   : event_of(look, "links_silent", message, time),
-                  "links/" + look.controller.name, fmt::to_string(fmt::join(senders, " "))});
+                  topic_of("links", look.controller), fmt::to_string(fmt::join(senders, " "))});
 }
 
 void record_moves(History& history, const Look& look, const char* kind, const replica::Moves& moves,
@@ -79,10 +83,11 @@ void record_moves(History& history, const Look& look, const char* kind, const re
   if (from) event.from = look.plant.hosts[*from].name;
   if (from) event.message += " from " + event.from;
   event.repeats = moves.count - before.count - 1;
-  history.record({std::move(event)}, fmt::format("{}/{}", kind, look.controller.name));
+  history.record({std::move(event)}, topic_of(kind, look.controller));
 }
 
 constexpr const char* kFaulted = "faulted";
+constexpr const char* kLost = "lost";
 constexpr const char* kWaiting = "waiting";
 constexpr const char* kWaitingForStandby = "waiting for a standby";
 /// A primary that was deposed while it stood still finds that out sooner.
@@ -104,9 +109,10 @@ Event fault_of(const Look& look, Time time) {
   return event;
 }
 
-/// With no `kind`, if the change is a call's to tell.
+/// With no `kind`, if the change is a call's to tell. A fault here is one that has been told.
 Event change_of(const Look& look, const std::string& before, const std::string& state, Time time) {
-  if (state == kFaulted) return fault_of(look, time);
+  if (state == kFaulted && before != kLost)
+    return event_of(look, "waiting", "is still faulted, and waits for a resume", time);
   if (state.starts_with(kWaiting)) {
     return event_of(
         look, "waiting",
@@ -116,10 +122,10 @@ Event change_of(const Look& look, const std::string& before, const std::string& 
             state == kWaiting ? "its silent couplers or links are back" : "it has a standby"),
         time);
   }
-  if (before == "lost") {
+  if (before == kLost) {
     return event_of(
         look, "running",
-        state == "running" ? "has a primary again" : "has a primary again, and is still stopped",
+        state == "running" ? "has a primary again" : "has a primary again, and is still " + state,
         time);
   }
   if (state == "running" && before.starts_with(kWaiting))
@@ -127,14 +133,24 @@ Event change_of(const Look& look, const std::string& before, const std::string& 
   return {.time = time};
 }
 
+/// The time makes each answer a new state, so that it also covers an earlier loss that comes late.
+void answer_loss(History& history, const Look& look, Event event) {
+  std::string state = fmt::format("answered {}", event.time.count());
+  history.record({std::move(event), loss_topic(look.controller), std::move(state)});
+}
+
 }  // namespace
 
 std::string run_topic(const plant::Controller& controller) {
-  return "run/" + controller.name;
+  return topic_of("run", controller);
+}
+
+std::string loss_topic(const plant::Controller& controller) {
+  return topic_of("loss", controller);
 }
 
 std::string trip_topic(const plant::Controller& controller) {
-  return "trip/" + controller.name;
+  return topic_of("trip", controller);
 }
 
 Time last_trip(const Log& log, const plant::Controller& controller) {
@@ -161,13 +177,15 @@ void SeatWatch::update(History& history, const Look& look) {
   activity_ = seat.activity;
   started_ = seat.started;
   cycle_ = seat.cycle;
+  if (seat.role == replica::Role::standby) fault_is_old_ = false;
   if (seat.role != replica::Role::primary || seat.state == RunState::starting) {
     states_ = {};
     return;
   }
   const Duration settling = std::max(kSettling, 3 * look.controller.period);
+  const std::optional<Time> again = review(history, look, settling);
   const CouplerSet silent = look.driven & ~seat.valid_couplers;
-  if (const std::optional<Time> time = states_.silent.update(silent, look, settling)) {
+  if (const std::optional<Time> time = states_.silent.update(silent, look, settling, again)) {
     record_couplers(history, look, "couplers_silent", "couplers_back", silent, *time);
   }
   Duration slowest{};
@@ -176,15 +194,16 @@ void SeatWatch::update(History& history, const Look& look) {
   }
   // A sender that starts at the same time has yet to scan.
   if (const auto time =
-          states_.links.update(look.silent_links, look, std::max(settling, slowest))) {
+          states_.links.update(look.silent_links, look, std::max(settling, slowest), again)) {
     record_links(history, look, *time);
   }
-  record_run(history, look, settling);
+  record_run(history, look, settling, again);
 
   // A new primary needs six samples to know, and a program that does not run cannot tell.
   const bool runs = is_running(seat.state);
   const CouplerSet locked = look.driven & seat.activity.locked_couplers;
-  if (const auto time = runs ? states_.locked.update(locked, look, 3 * settling) : std::nullopt) {
+  if (const auto time =
+          runs ? states_.locked.update(locked, look, 3 * settling, again) : std::nullopt) {
     record_couplers(history, look, "couplers_locked", "couplers_unlocked", locked, *time);
   }
   if (seat.may_be_deposed && seat.members == 0) {
@@ -194,27 +213,42 @@ void SeatWatch::update(History& history, const Look& look) {
   const bool alone =
       runs ? seat.state == RunState::degraded : seat.standby == wire::kNoSeat || seat.lacks_witness;
   const bool degraded = alone && plant::usual_standbys(look.controller) > 0;
-  if (const std::optional<Time> time = states_.degraded.update(degraded, look, settling)) {
+  if (const std::optional<Time> time = states_.degraded.update(degraded, look, settling, again)) {
     const char* const lack =
         seat.lacks_witness ? "has no third host to let its standby take over" : "has no standby";
     history.record({degraded ? event_of(look, "degraded", lack, *time)
                              : event_of(look, "protected", "has a standby again", *time),
-                    "standby/" + look.controller.name, degraded ? "none" : ""});
+                    topic_of("standby", look.controller), degraded ? "none" : ""});
   }
-  if (!alone) record_rack(history, look, settling);
+  if (!alone) record_rack(history, look, settling, again);
 }
 
-void SeatWatch::record_rack(History& history, const Look& look, Duration settling) {
+std::optional<Time> SeatWatch::review(const History& history, const Look& look, Duration settling) {
+  if (look.seat.may_be_deposed) {
+    states_.told = {};
+    return std::nullopt;
+  }
+  if (look.now < states_.read_at) return std::nullopt;
+  states_.read_at = look.now + kSettling;
+  std::string told;
+  for (const char* name :
+       {"run", "loss", "couplers_silent", "couplers_locked", "links", "standby", "rack"})
+    told += history.state_of(topic_of(name, look.controller)) + '\n';
+  return states_.told.update(told, look, kSurelyPrimary + settling);
+}
+
+void SeatWatch::record_rack(History& history, const Look& look, Duration settling,
+                            std::optional<Time> again) {
   const std::string rack = vital_rack(look.plant, look.controller, look.seat).value_or("");
-  const std::optional<Time> time = states_.rack.update(rack, look, settling);
+  const std::optional<Time> time = states_.rack.update(rack, look, settling, again);
   if (!time) return;
   history.record({rack.empty()
                       ? event_of(look, "outlives_rack", "would outlive any rack again", *time)
                       : event_of(look, "stops_with_rack", "would stop with rack " + rack, *time),
-                  "rack/" + look.controller.name, rack});
+                  topic_of("rack", look.controller), rack});
 }
 
-void SeatWatch::record_counts(History& history, const Look& look) const {
+void SeatWatch::record_counts(History& history, const Look& look) {
   const replica::SeatStatus& seat = look.seat;
   if (seat.started != started_ && seat.started != wire::Epoch::none) {
     Event event =
@@ -233,12 +267,14 @@ void SeatWatch::record_counts(History& history, const Look& look) const {
                     .topic = run_topic(look.controller),
                     .state = fmt::format("started {}", look.time.count()),
                     .is_single = true});
+    answer_loss(history, look, {.time = look.time});
+    fault_is_old_ = seat.restored != 0;
   }
   record_moves(history, look, "takeover", seat.activity.takeovers, activity_.takeovers);
   record_moves(history, look, "handover", seat.activity.handovers, activity_.handovers);
   if (seat.activity.edges_lost_at != activity_.edges_lost_at) {
     history.record({of_couplers(look, "edges_lost", seat.activity.lossy_latches, look.time)},
-                   "edges_lost/" + look.controller.name);
+                   topic_of("edges_lost", look.controller));
   }
   if (seat.activity.trips == activity_.trips) return;
   CouplerSet tripped = 0;
@@ -264,25 +300,31 @@ void SeatWatch::record_new_faults(History& history, const Look& look) {
   states_.run = {};
 }
 
-void SeatWatch::record_run(History& history, const Look& look, Duration settling) {
-  const std::string topic = run_topic(look.controller);
-  const std::string before = history.state_of(topic);
+void SeatWatch::record_run(History& history, const Look& look, Duration settling,
+                           std::optional<Time> again) {
   const std::string state = run_state(look.seat);
   // A fault may be cleared at once, so neither it nor its end waits.
-  std::optional<Time> time =
-      states_.run.update(state, look, state.starts_with(kWaiting) ? settling : Duration());
-  // Other hosts gave it up while this one stood still, so nothing has changed here.
-  const bool given_up = before == "lost";
-  const std::optional<Time> back =
-      states_.given_up.update(given_up, look, kSurelyPrimary + settling);
-  if (given_up && !time) time = back;
+  const std::optional<Time> time =
+      states_.run.update(state, look, state.starts_with(kWaiting) ? settling : Duration(), again);
+  if (!time) return;
+  const std::string topic = run_topic(look.controller);
+  const std::string before = history.state_of(topic);
+  const bool is_new_fault = !std::exchange(fault_is_old_, state == kFaulted) && state == kFaulted;
   // An earlier release has added the fault's place.
-  if (!time || (state == kFaulted && before.starts_with(kFaulted))) return;
-  Event event = change_of(look, before, state, *time);
-  // Dated with the start, so that it hides no loss that another host has told of since.
-  if (event.kind.empty() && before.starts_with("started"))
-    event.time = history.log().topic(topic).time;
-  history.record({std::move(event), topic, state});
+  if (state != kFaulted || !before.starts_with(kFaulted)) {
+    Event event = is_new_fault ? fault_of(look, *time) : change_of(look, before, state, *time);
+    if (time == again && before.starts_with(kFaulted))
+      event = event_of(look, "running", "has not faulted on its present primary", *time);
+    // Dated with the start, so that it hides no loss that another host has told of since.
+    if (event.kind.empty() && before.starts_with("started"))
+      event.time = history.log().topic(topic).time;
+    history.record({std::move(event), topic, state});
+  }
+  if (before == kLost) {
+    answer_loss(history, look, {.time = *time});
+  } else if (again && history.state_of(loss_topic(look.controller)) == kLost) {
+    answer_loss(history, look, change_of(look, kLost, state, *time));
+  }
 }
 
 }  // namespace vplc::history

@@ -10,6 +10,9 @@ namespace vplc::history {
 
 /// Of whether a controller runs.
 std::string run_topic(const plant::Controller& controller);
+/// Of whether a `lost` has yet to be answered. The run's topic cannot tell, since a later state may
+/// be there before the loss arrives.
+std::string loss_topic(const plant::Controller& controller);
 std::string trip_topic(const plant::Controller& controller);
 /// By the clock of the host that saw it, or 0. The topic's own time never goes back.
 Time last_trip(const Log& log, const plant::Controller& controller);
@@ -49,14 +52,15 @@ class SeatWatch {
   template <typename Value>
   class Settled {
    public:
-    /// When the value began, if it has just settled.
-    std::optional<Time> update(const Value& value, const Look& look, Duration settling) {
+    /// When the value began, if it has just settled. If it had settled before, this gives `again`.
+    std::optional<Time> update(const Value& value, const Look& look, Duration settling,
+                               std::optional<Time> again = {}) {
       if (value != value_) {
         value_ = value;
         time_ = look.time;
         due_ = look.now + settling;
       }
-      if (look.now < due_) return std::nullopt;
+      if (look.now < due_) return due_ == kNever ? again : std::nullopt;
       due_ = kNever;
       return time_;
     }
@@ -68,8 +72,9 @@ class SeatWatch {
   };
   struct States {
     Settled<std::string> run;
-    /// The history has it as lost.
-    Settled<bool> given_up;
+    /// All that the history says of the controller, and when to read that next.
+    Settled<std::string> told;
+    Instant read_at = Instant::min();
     Settled<bool> degraded;
     Settled<std::string> rack;
     Settled<CouplerSet> silent;
@@ -77,14 +82,20 @@ class SeatWatch {
     Settled<std::vector<std::string>> links;
   };
 
-  void record_counts(History& history, const Look& look) const;
+  /// Gives a time whenever the history has changed and then rested. All states are then recorded
+  /// again, which replaces the word of a deposed primary or of a host beyond a cut.
+  std::optional<Time> review(const History& history, const Look& look, Duration settling);
+  void record_counts(History& history, const Look& look);
   void record_new_faults(History& history, const Look& look);
-  void record_run(History& history, const Look& look, Duration settling);
-  void record_rack(History& history, const Look& look, Duration settling);
+  void record_run(History& history, const Look& look, Duration settling, std::optional<Time> again);
+  void record_rack(History& history, const Look& look, Duration settling,
+                   std::optional<Time> again);
 
   replica::Activity activity_;
   wire::Epoch started_{};
   wire::Cycle cycle_ = 0;
+  /// Any fault that the seat has now is in the history, or is from before its start.
+  bool fault_is_old_ = false;
   States states_;
 };
 

@@ -39,7 +39,7 @@ struct Activity {
   /// Spent on taking inputs and running the program.
   std::int64_t scan_ns = 0;
   /// Samples in which a coupler said that its watchdog had expired, and times that a driven one
-  /// dropped out or was sent safe by a wait.
+  /// dropped out or said that a wait had made it safe.
   std::uint64_t trips = 0;
   /// The same by coupler, modulo 256.
   std::array<std::uint8_t, kMaxCouplersPerController> trips_of{};
@@ -62,6 +62,11 @@ struct Activity {
   CouplerSet locked_couplers = 0;
   /// Not a total: the couplers whose outputs were last known to follow the program.
   CouplerSet driven_couplers = 0;
+  /// Not a total: those that were driven until a wait or a silence began, and have not said since
+  /// whether their outputs went safe.
+  CouplerSet doubted_couplers = 0;
+  /// Not a total: those of them that have fallen silent or restarted.
+  CouplerSet lapsed_couplers = 0;
   /// Not a total: those whose outage has been counted, and that have not been driven since.
   CouplerSet counted_couplers = 0;
   /// Not a total: the couplers that last said kStatusTripped.
@@ -88,16 +93,36 @@ struct Activity {
   void note_trip_bit(std::size_t coupler, bool is_set, bool halted) {
     const bool was_set = has_bit(flagged_couplers, coupler);
     if (is_set != was_set) flagged_couplers ^= only(coupler);
-    if (!is_set || has_bit(counted_couplers, coupler)) return;
+    if (!is_set) return;
+    count_outages(only(coupler));
+    if (has_bit(counted_couplers, coupler)) return;
     if (!halted || !was_set) note_trip(coupler);
     if (halted) counted_couplers |= only(coupler);
   }
 
-  /// Their outputs have gone safe, and no operator asked for that.
-  void note_outage(CouplerSet couplers) {
-    for (const std::size_t coupler : Bits(couplers & driven_couplers)) note_trip(coupler);
-    counted_couplers |= couplers & driven_couplers;
+  /// The program waits, so they are sent safe values. That is a trip only for those that then say
+  /// that they are safe, since the frames of a short wait may never leave.
+  void note_wait(CouplerSet couplers) {
+    doubted_couplers |= couplers & driven_couplers;
     driven_couplers &= ~couplers;
+  }
+
+  /// They no longer answer. That is a trip only once this seat knows that no other drives them.
+  void note_lapse(CouplerSet couplers) {
+    note_wait(couplers);
+    lapsed_couplers |= couplers & doubted_couplers;
+  }
+
+  /// Counts a trip for each of them that was in doubt.
+  void count_outages(CouplerSet couplers) {
+    for (const std::size_t coupler : Bits(couplers & doubted_couplers)) note_trip(coupler);
+    counted_couplers |= couplers & doubted_couplers;
+    end_doubt(couplers);
+  }
+
+  void end_doubt(CouplerSet couplers) {
+    doubted_couplers &= ~couplers;
+    lapsed_couplers &= ~couplers;
   }
 
   void note_lost_edges(std::size_t coupler, Instant now) {
@@ -117,9 +142,11 @@ struct Activity {
   }
 
   void note_outputs(std::size_t coupler, bool safe, bool says_locked, bool runs) {
+    if (safe) count_outages(only(coupler));
     if (has_bit(driven_couplers, coupler) != (runs && !safe)) {
       driven_couplers ^= only(coupler);
       counted_couplers &= ~(driven_couplers & only(coupler));
+      end_doubt(only(coupler));
     }
     // Any coupler is safe until it has been admitted, and has had a frame.
     constexpr std::uint8_t kSamplesToLock = 6;

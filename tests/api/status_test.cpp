@@ -93,6 +93,24 @@ TEST_F(StatusTest, AHaltedPrimaryIsNotBelievedIfHostsThatCouldNotBeAskedMayHaveT
   }
 }
 
+TEST_F(StatusTest, APrimaryThatScansOnBeyondACutClaimsNoProtection) {
+  const SeatStatus primary{.role = Role::primary,
+                           .state = replica::RunState::protected_,
+                           .may_be_deposed = true,
+                           .standby = 1};
+  auto reports = seen_as({primary, {.role = Role::standby}}).hosts;
+  const auto shown = [&] {
+    client::PlantStatus status = merge(plant_, reports);
+    mark_unknown(plant_, status);
+    return to_json(plant_, status);
+  };
+  EXPECT_THAT(shown(), HasSubstr(R"("state":"protected")"));
+  reports[0].value().seats[0].silent_couplers = {"head"};
+  EXPECT_THAT(shown(), HasSubstr(R"("state":"unknown","unasked":["c"])"));
+  EXPECT_THAT(web::encode_metrics(plant_, 0, reports[0].value(), nullptr),
+              HasSubstr(R"(state="unknown")"));
+}
+
 TEST_F(StatusTest, NoForcedResumeIsAdvisedForAControllerThatRuns) {
   const SeatStatus cut_off{
       .controller = plant_.controllers[kMixer].id, .role = Role::lost, .awaited = 0b011};

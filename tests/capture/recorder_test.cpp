@@ -3,6 +3,7 @@
 #include "capture/taped_case.hpp"
 #include "capture/track.hpp"
 #include "history/captures.hpp"
+#include "history/reading.hpp"
 
 namespace vplc::capture {
 namespace {
@@ -241,6 +242,41 @@ TEST_F(RecorderTest, EachKindOfConditionFiresAsItTurnsTrue) {
     ASSERT_FALSE(saved().empty()) << text;
     EXPECT_EQ(saved().back(), fmt::format("line-{}", before + offset)) << text;
   }
+}
+
+TEST_F(RecorderTest, EachConditionWithinACaptureIsToldOnceAndNamedInIt) {
+  line_.scan(10);
+  watch("Jam; Level > 1; Level > 2");
+  for (int round = 0; round < 2; ++round) {
+    pulse();
+    line_.scan(20);
+    line_.set("Level", "3");
+    line_.scan();
+    line_.set("Level", "0");
+  }
+  line_.scan(300);
+  const std::vector<Label> kept = recorder_->list("line").saved;
+  ASSERT_EQ(kept.size(), 1U);
+  EXPECT_EQ(kept.front().detail, "Jam; Level > 1; Level > 2");
+  std::vector<std::string> met;
+  for (const history::Event& event : history::events_in(history_.log().newest(100, {}), {})) {
+    if (event.kind == "capture") met.push_back(event.message + " in " + event.capture);
+  }
+  EXPECT_THAT(met, testing::UnorderedElementsAre("met the condition Jam in line-11",
+                                                 "met the condition Level > 1 in line-11",
+                                                 "met the condition Level > 2 in line-11"));
+}
+
+TEST_F(RecorderTest, ALongerPeriodLeavesAnOpenCaptureItsScansAndItsTime) {
+  line_.scan(1000);
+  line_.next.faulted_in = 1001;
+  line_.scan(101);
+  recorder_->catch_up();
+  recorder_->add_seat({.name = "line", .id = line_.next.controller, .period = 1s});
+  recorder_->catch_up();
+  line_.scan(2);
+  ASSERT_THAT(saved(), ElementsAre("line-1001"));
+  EXPECT_EQ(cycles_in(read({.saved = 1001})), "202-1102");
 }
 
 TEST_F(RecorderTest, ABadConditionIsRefusedWithItsCause) {

@@ -152,6 +152,69 @@ TEST_F(HistoryTest, APrimaryThatOthersGaveUpSaysThatItRuns) {
   EXPECT_THAT(told(events()), ElementsAre("lost: is gone", "running: has a primary again"));
 }
 
+TEST_F(HistoryTest, ALossThatArrivesAfterALaterStateIsAnswered) {
+  seat_.state = RunState::stopped;
+  look(a_, on_a_, 3s);
+  const plant::Controller& filler = plant_.controllers.front();
+  b_.record({{.kind = "lost", .controller = "filler", .message = "is gone", .time = start_ + 1s},
+             run_topic(filler),
+             "lost"});
+  b_.record({{.time = start_ + 1s}, loss_topic(filler), "lost"});
+  seat_.state = RunState::protected_;
+  look(a_, on_a_);
+  a_.log().add(lines_of(b_));
+  look(a_, on_a_, 10s);
+  EXPECT_THAT(told(events()), ElementsAre("lost: is gone", "running: has a primary again"));
+}
+
+TEST_F(HistoryTest, APrimaryReplacesEachWordOfADeposedOne) {
+  const replica::SeatStatus sound = seat_;
+  look(a_, on_a_, 3s);
+  seat_.may_be_deposed = seat_.lacks_inputs = true;
+  seat_.members = 0b10;
+  seat_.standby = wire::kNoSeat;
+  seat_.state = RunState::stopped;
+  seat_.valid_couplers ^= only(0);
+  silent_links_ = {"capper"};
+  look(b_, on_b_);
+  const replica::SeatStatus deposed = std::exchange(seat_, sound);
+  silent_links_.clear();
+  a_.log().add(lines_of(b_));
+  look(a_, on_a_, 3s);
+  // The deposed one does not answer back.
+  seat_ = deposed;
+  silent_links_ = {"capper"};
+  b_.log().add(lines_of(a_));
+  look(b_, on_b_, 3s);
+  std::vector<std::string> kinds;
+  for (const Event& event : events()) {
+    if (event.kind != "host_started") kinds.push_back(event.host + ' ' + event.kind);
+  }
+  EXPECT_THAT(kinds, ElementsAre("b couplers_silent", "b links_silent", "b waiting", "b degraded",
+                                 "a couplers_back", "a links_back", "a running", "a protected"));
+}
+
+TEST_F(HistoryTest, AFaultThatOnlyADeposedPrimaryHadIsTakenBack) {
+  look(a_, on_a_, 3s);
+  b_.record({{.kind = "fault", .controller = "filler", .message = "oops", .time = start_ + 1s},
+             run_topic(plant_.controllers.front()),
+             "faulted"});
+  a_.log().add(lines_of(b_));
+  look(a_, on_a_, 5s);
+  EXPECT_THAT(told(events()),
+              ElementsAre("fault: oops", "running: has not faulted on its present primary"));
+}
+
+TEST_F(HistoryTest, AStoredFaultIsNotToldAgainAtAStart) {
+  seat_.fault = {st::FaultKind::division_by_zero, 1};
+  seat_.state = RunState::faulted;
+  seat_.started = wire::Epoch{8};
+  seat_.restored = 100;
+  look(a_, on_a_, 5s);
+  EXPECT_THAT(told(events()), ElementsAre("started: started from saved values",
+                                          "waiting: is still faulted, and waits for a resume"));
+}
+
 TEST_F(HistoryTest, ALossThatIsToldJustAfterAStartIsEnded) {
   seat_.state = RunState::starting;
   seat_.started = wire::Epoch{8};

@@ -54,6 +54,36 @@ TEST_F(TripCount, ARebootCountsOnceHoweverLongTheSilenceBeforeIt) {
   }
 }
 
+TEST(TripsAroundATakeover, ADeposedPrimaryThatKeepsItsStandbyCountsNone) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Shape shape{.standbys = 2, .period = 20ms, .clients = 0};
+    sim::Setup setup = small_plant(shape, seed);
+    for (CouplerMap& coupler : setup.plant.controllers[0].io.couplers)
+      coupler.watchdog = kWatchdog * shape.period;
+    Scenario plant(shape, std::move(setup));
+    plant.world.excuse_deadlines();
+    plant.world.cut(plant.world.around(0b011), 3s);
+    plant.world.run_for(6s);
+    ASSERT_EQ(plant.machine().trips(), 0U) << seed;
+    EXPECT_EQ(plant.world.status(0).activity.trips, 0U) << seed;
+  }
+}
+
+TEST(TripsInAWait, OnlyACouplerThatWentSafeCounts) {
+  for (int periods = 1; periods < kWatchdog; periods += 3) {
+    const Shape shape{
+        .hosts = 2, .couplers = 1, .period = 20ms, .clients = 0, .stop_on_standby_loss = true};
+    sim::Setup setup = small_plant(shape, periods);
+    setup.plant.controllers[0].io.couplers[0].watchdog = kWatchdog * shape.period;
+    Scenario plant(shape, std::move(setup));
+    plant.world.excuse_deadlines();
+    plant.host(1).freeze(plant.periods(periods));
+    const bool went_safe = plant.world.run_until([&] { return plant.machine().safe(); }, 2s);
+    plant.world.run_for(2s);
+    EXPECT_EQ(plant.world.status(0).activity.trips, went_safe ? 1U : 0U) << periods;
+  }
+}
+
 TEST(TripsAroundATakeover, OneThatBeginsUnderAnotherPrimaryIsCounted) {
   const Shape shape{.period = 20ms, .clients = 0};
   sim::Setup setup = small_plant(shape, 1);

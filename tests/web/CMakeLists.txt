@@ -1,1 +1,1 @@
-vplc_python_tests(web test_page test_program test_truth)
+vplc_python_tests(web test_claims test_page test_program test_truth)

@@ -30,8 +30,13 @@ class FreezeTest(PageCase):
         self.visit("host1", "program=line")
         self.submit("token", self.token("read"))
         self.wait_for_text("#scan", "live")
+        self.browser.execute_script(
+            "const scan = document.getElementById('scan'); window.ages = '';"
+            "new MutationObserver(() => { ages += scan.textContent; })"
+            ".observe(scan, {childList: true, characterData: true, subtree: true});")
         with self.all_frozen():
-            self.wait_for_text("#scan", "delayed")
+            self.wait_for_text("#scan", "old")
+            self.assertIn("delayed", self.browser.execute_script("return ages"))
         self.wait_for_text("#scan", "live")
         self.assert_no_script_errors()
 

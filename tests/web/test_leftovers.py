@@ -50,6 +50,9 @@ class LeftoversTest(test_program.ProgramCase):
         self.click("#keep")
         self.wait_for_text("#plot-note", "scans? of")
         self.assertGreaterEqual(self.measure("#plot-panel", "top"), -1)
+        self.wait_for_text("#plot > div > a", "×")
+        for side in ("width", "height"):
+            self.assertGreaterEqual(self.measure("#plot > div > a", side), 32)
         self.assertEqual(self.browser.execute_script(
             "return document.getElementById('capture').options[0].text"), "Live")
 

@@ -36,7 +36,7 @@ class StandbyTest(SmallPlantCase):
         standby = self.hosts_of_copies("line")[1]
         self.signal_host(standby, signal.SIGKILL)
         self.wait_for_text(".trouble", "waiting for a standby.*goes on by itself")
-        self.assertNotIn("Somebody has stopped", self.advice())
+        self.assertNotIn("until somebody starts it", self.advice())
         self.wait_for_event("line", "halted until it has a standby")
         self.start("host", self.plant, standby)
         self.wait_for_text("#headline", ALL_IS_WELL)
@@ -111,7 +111,7 @@ class TruthTest(SmallPlantCase):
         self.click(".cell")
         self.wait_for_value("Out", ".+")
         self.run_vplc("stop", self.plant, "line")
-        self.wait_for_text("#tags-note", "couplers hold their safe values")
+        self.wait_for_text("#tags-note", "not sent these values. The outputs are safe")
         for host in self.addresses:
             self.signal_host(host, signal.SIGSTOP)
         self.wait_for_text("#tags-note", "Not read")

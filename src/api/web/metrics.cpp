@@ -66,6 +66,7 @@ struct Seat {
   /// Those that it has counted, even if it has no copy now.
   std::uint64_t trips = 0;
   bool stands_still = false;
+  bool lacks_couplers = false;
   Duration period{};
 };
 
@@ -82,6 +83,7 @@ std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
                      found != report.seats.end() ? found->status : replica::SeatStatus{}});
     seats.back().trips = seats.back().status.activity.trips;
     seats.back().stands_still = found != report.seats.end() && found->stands_still;
+    seats.back().lacks_couplers = found != report.seats.end() && !found->silent_couplers.empty();
     seats.back().period = found != report.seats.end() ? found->period : controller.period;
     const auto vacant =
         std::ranges::find(report.vacant, controller.id, &client::VacantSeat::controller);
@@ -146,7 +148,8 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   out.begin("controller_state", "1 for the state that the primary is in.");
   for (const Seat& seat : primaries) {
     const bool is_in_doubt =
-        seat.stands_still || (seat.status.may_be_deposed && !is_running(seat.status.state));
+        seat.stands_still ||
+        (seat.status.may_be_deposed && (seat.lacks_couplers || !is_running(seat.status.state)));
     const client::State state =
         is_in_doubt ? client::State::unknown : client::state_of(seat.status.state);
     out.sample(1, seat.labels + "," + label("state", name_of(state)));

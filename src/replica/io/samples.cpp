@@ -257,7 +257,7 @@ Roster Samples::propose(const Image& image, CouplerSet couplers, Cycle cycle,
       const bool is_valid = image.valid_for(voter) > 0;
       const bool may_hold = is_valid && (silent || tenure_.remembers(voter, found));
       if (!may_hold && (is_valid || has_bit(before, voter)))
-        context_.activity.note_outage(couplers & only(voter));
+        context_.activity.note_lapse(couplers & only(voter));
       if (found == 0) tenure_.remember(voter, roster.life_of(voter));
       // One that is left out for other reasons needs no proof.
       const bool wanted = found != 0 && has_bit(couplers | before, voter);
@@ -436,7 +436,7 @@ bool Samples::would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
 Samples::Taken Samples::take(Image& image, Cycle cycle, std::uint32_t missed, Instant now) const {
   const Ledger& ledger = image.ledger();
   const Edition& edition = context_.edition_of(ledger);
-  if (ledger.awaits_inputs()) context_.activity.note_outage(edition.couplers);
+  if (ledger.awaits_inputs()) context_.activity.note_wait(edition.couplers);
   // A silent coupler cannot say so, and this host may last have seen it driven long ago.
   if (ledger.halted()) context_.activity.driven_couplers = 0;
   Taken taken;
@@ -451,7 +451,7 @@ Samples::Taken Samples::take(Image& image, Cycle cycle, std::uint32_t missed, In
     if (image.valid_for(coupler) > 0) {
       taken.valid |= only(coupler);
     } else if (was_valid) {
-      context_.activity.note_outage(only(coupler) & ~image.roster().members());
+      context_.activity.note_lapse(only(coupler) & ~image.roster().members());
     }
   }
   if ((image.unheard() & taken.valid) != 0) image.set_unheard(image.unheard() & ~taken.valid);

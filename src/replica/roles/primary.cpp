@@ -55,6 +55,7 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   }
   if (!was_primary) {
     copy.samples.forgive();
+    copy.context.activity.end_doubt(~CouplerSet());
     copy.context.activity.driven_couplers |= lapsing_couplers(copy);
   }
   if (turn == Turn::inherit) copy.note(Milestone::handed_over);
@@ -303,6 +304,9 @@ Roster Primary::next_roster(CouplerSet couplers, Instant now) {
   for (const Feed& feed : group_.feeds()) copies |= bit(feed.peer().seat);
   Roster proposed = copy_.samples.propose(copy_.image, couplers, copy_.held.cycle,
                                           {group_.seat_at(0), group_.seat_at(1)}, copies);
+  if (Activity& activity = copy_.context.activity;
+      activity.lapsed_couplers != 0 && !may_be_deposed()) [[unlikely]]
+    activity.count_outages(activity.lapsed_couplers);
   const Instant since = std::exchange(held_up_since_, kNever);
   const bool witness_is_standby =
       group_.size() > 1 && has_bit(lone_witness_among(proposed.members()), group_.seat_at(1));
@@ -843,6 +847,13 @@ CouplerSet Primary::voters_heard() const {
   return copy_.samples.voters_heard_at(copy_.held.cycle, copy_.roster());
 }
 
+bool Primary::may_be_deposed() const {
+  const Roster& roster = copy_.roster();
+  const CouplerSet heard =
+      voters_heard() | copy_.samples.voters_heard_at(copy_.held.cycle - 1, roster);
+  return !group_.sealed() && roster.members() != 0 && !roster.is_majority(heard);
+}
+
 /// A silent standby is voted out between the answers to one scan and the start of the next.
 Instant Primary::regroup_at() const {
   const Timing& timing = copy_.context.timing;
@@ -952,10 +963,7 @@ void Primary::describe(SeatStatus& status) const {
   }
   const bool in_sync = status.standby != wire::kNoSeat;
   status.role = Role::primary;
-  const CouplerSet heard =
-      voters_heard() | copy_.samples.voters_heard_at(copy_.held.cycle - 1, copy_.roster());
-  status.may_be_deposed =
-      !group_.sealed() && copy_.roster().members() != 0 && !copy_.roster().is_majority(heard);
+  status.may_be_deposed = may_be_deposed();
   status.witnesses = witnesses_among(copy_.roster().members());
   const std::uint64_t copies = bit(copy_.context.spec.seat) | status.members;
   status.lacks_witness = in_sync && (lone_witness_among(copy_.roster().members()) & copies) != 0;

@@ -89,6 +89,7 @@ class Primary {
   [[nodiscard]] bool may_offer(Instant now) const;
   [[nodiscard]] bool has_unsaved_writes() const;
   [[nodiscard]] CouplerSet voters_heard() const;
+  [[nodiscard]] bool may_be_deposed() const;
   [[nodiscard]] Instant regroup_at() const;
   Turn claim();
 

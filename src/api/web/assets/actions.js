@@ -2,6 +2,7 @@
 
 import { isOperator, prepareChange } from './api.js';
 import { byId, clock, html, reveal, set, show, write } from './dom.js';
+import { leftOutputsOn } from './outputs.js';
 
 const MAY_MOVE = 'The machine may move at once. Make sure that it is clear.';
 /** An overview that comes sooner after an answer may be from before it. */
@@ -77,8 +78,9 @@ async function carryOut({ name, verb, prepared }) {
   }
   try {
     const { message, values: stillLocked } = await make();
-    report(message, stillLocked ? 'alarm' : 'normal');
-    if (!stillLocked) success = { verb, time: Date.now() };
+    const isWhole = !stillLocked && !leftOutputsOn(message ?? '');
+    report(message, isWhole ? 'normal' : 'alarm');
+    if (isWhole) success = { verb, time: Date.now() };
   } catch ({ status, message }) {
     const isKnown = status < 500 || status === 503;
     report(`${isKnown ? 'Not done' : 'The outcome is unknown'}: ${message}`, 'alarm');

@@ -2,6 +2,7 @@
 
 import { controllerLink, html, number, reveal, show, someOf } from './dom.js';
 import { severity } from './health.js';
+import { aboutOutputs } from './outputs.js';
 import { CONTROLLER_TROUBLES, HOST_TROUBLES, REFUSING_PLANT, SILENT_PLANT } from './troubles.js';
 
 const NAMES_SHOWN = 3;
@@ -34,7 +35,7 @@ function entry({ kind, items, key }, plant) {
   const names = items.filter(({ name }) => name).map((each) => subject(each, kind));
   return html('li', { class: `trouble ${kind.tone}`, 'data-key': key },
     html('div', {}, html('h3', {}, kind.title(items)), ...someOf(names, NAMES_SHOWN, (more) => `${number(more)} more`)),
-    html('p', { class: 'effect' }, kind.effect),
+    html('p', { class: 'effect' }, kind.effect, kind.halts ? ` ${aboutOutputs(items)}` : ''),
     html('ol', {}, ...kind.steps.flatMap((each) => step(each, items, plant))));
 }
 

@@ -60,6 +60,15 @@ async function request(address, path, { method, headers, body, timeoutMs = TIMEO
   throw new Refusal(response.status, message, nameOf(address));
 }
 
+/** Closes the connection as soon as `isUseless` holds. */
+function requestUntil(isUseless, address, path, options) {
+  const attempt = new AbortController();
+  const watch = setInterval(() => {
+    if (isUseless()) attempt.abort();
+  }, LOOK_EVERY_MS);
+  return request(address, path, { ...options, signal: attempt.signal }).finally(() => clearInterval(watch));
+}
+
 const addressOf = (name) => hosts.find((host) => host.name === name).address;
 const tagsPath = (controller) => `/v1/controllers/${encodeURIComponent(controller)}/tags`;
 
@@ -151,9 +160,13 @@ function readFromPrimary(controller, path) {
   const { primary, period_ms: period } = statusOf(controller);
   if (primary === null) throw new Error('it has no primary');
   // A read waits for a scan, and giving up sooner would leave reads piling up on the host.
-  const options = { headers: { 'Vplc-Direct': '1' }, timeoutMs: TIMEOUT_MS + 3 * period };
-  return request(addressOf(primary), path, options);
+  const timeout = AbortSignal.timeout(TIMEOUT_MS + 3 * period);
+  const hasMoved = () => (statusOf(controller)?.primary ?? primary) !== primary;
+  return requestUntil(() => timeout.aborted || hasMoved(), addressOf(primary), path, { headers: { 'Vplc-Direct': '1' } });
 }
+
+/** How much longer than other calls a read of its tags may take on a sound plant. */
+export const waitForScanMs = (controller) => 2 * (statusOf(controller)?.period_ms ?? 0);
 
 export async function readTags(controller, tags) {
   const path = `${tagsPath(controller)}/${encodeURIComponent(tags.join(';'))}`;
@@ -223,20 +236,14 @@ async function sendChange(path, options) {
   const timeout = AbortSignal.timeout(options.timeoutMs);
   for (let isRepeat = false; ; isRepeat = true) {
     const address = current;
-    // A host that thaws makes no change whose connection has been closed.
-    const attempt = new AbortController();
-    const watch = setInterval(() => {
-      if (current !== address || timeout.aborted) attempt.abort(timeout.reason);
-    }, LOOK_EVERY_MS);
     try {
-      return await request(address, path, { ...options, signal: attempt.signal });
+      // A host that thaws makes no change whose connection has been closed.
+      return await requestUntil(() => current !== address || timeout.aborted, address, path, options);
     } catch (error) {
       const isUnanswered = error.status === undefined && !timeout.aborted;
       if (isUnanswered && current === address) await askAnyHost('/v1/token').catch(() => {});
       // The refusal of a repeat says nothing of the attempt before it.
       if (!isUnanswered || current === address) throw isRepeat ? new Error(error.message) : error;
-    } finally {
-      clearInterval(watch);
     }
   }
 }

@@ -51,7 +51,7 @@ function drawSignals() {
   if (known?.program !== view().program) return;
   const isPicked = ({ tag }) => tag.toLowerCase() === view().pick?.toLowerCase();
   show(byId('signals'), known.signals.toSorted((one, other) => isPicked(other) - isPicked(one)).slice(0, MOST_SIGNALS).map(signalRow));
-  write(byId('signals-note'), `${count(known.signals.length, 'BOOL')}, the newest first${known.all_signals ? '' : '. Not all are followed'}`);
+  write(byId('signals-note'), `${count(known.signals.length, 'BOOL')}, the newest first, and last those that keep changing${known.all_signals ? '' : '. Not all are followed'}`);
 }
 
 /** A variable that is picked joins the plot. */

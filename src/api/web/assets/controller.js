@@ -10,7 +10,7 @@ import { showHistory } from './history.js';
 import { MACHINE_TAGS, showMachines } from './machines.js';
 import { watchTags } from './tags.js';
 
-/** The name of the controller on show, and how to stop reading its tags. */
+/** The name of the controller on show, and the watch of its tags. */
 let open;
 
 function couplerRow({ heard, locked, ...coupler }) {
@@ -42,7 +42,7 @@ async function drawSeat({ name, primary, period_ms: period }) {
 }
 
 export function closeController() {
-  open?.stopTags();
+  open?.tags.stop();
   open = undefined;
   closeActions();
 }
@@ -52,8 +52,9 @@ export function drawController(controller, plant) {
     closeController();
     clearSeat('');
     const favourites = controller.model ? MACHINE_TAGS : [];
-    open = { name: controller.name, stopTags: watchTags(controller.name, favourites) };
+    open = { name: controller.name, tags: watchTags(controller.name, favourites) };
   }
+  open.tags.draw();
   const { tone, text } = plant.stale ? { tone: 'alarm', text: 'unknown' } : judgeController(controller);
   set(byId('summary'), { class: `panel ${tone}` });
   write(byId('controller-name'), controller.name);

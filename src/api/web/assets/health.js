@@ -14,8 +14,13 @@ function judge(kinds, item, whenWell) {
   return kind ? { tone: kind.tone, text: kind.label(item) } : { tone: 'normal', text: whenWell };
 }
 
-export const judgeController = (controller) =>
-  judge(CONTROLLER_TROUBLES, controller, controller.state === 'degraded' ? 'no standby wanted' : controller.state);
+/** A trouble of its I/O does not hide why the program does not run. */
+export function judgeController(controller) {
+  const worstOne = judge(CONTROLLER_TROUBLES, controller, controller.state === 'degraded' ? 'no standby wanted' : controller.state);
+  const halt = CONTROLLER_TROUBLES.find(({ halts, applies }) => halts && applies(controller))?.label(controller);
+  return halt && halt !== worstOne.text ? { ...worstOne, text: `${halt}, ${worstOne.text}` } : worstOne;
+}
+
 export const judgeHost = (host) => judge(HOST_TROUBLES, host, 'up');
 
 export const lineOf = (controller) => controller.line || 'Unassigned';

@@ -1,7 +1,8 @@
 // Pictures of the generated plant's simulated machines, moved by their controllers' live tags.
 
-import { readTags, repeat } from './api.js';
+import { readTags, repeat, waitForScanMs } from './api.js';
 import { controllerLink, html, number, svg, write } from './dom.js';
+import { watchFreshness } from './freshness.js';
 
 const READ_EVERY_MS = 500;
 const FULL_SCALE = 32000;
@@ -74,27 +75,42 @@ function machine({ name, model }) {
     html('div', {}, html('b', {}, name), measured, total));
   let before;
   const namings = [MACHINE_TAGS, [reading, 'Produced']];
+  const freshness = watchFreshness(name);
+  let texts = [];
+  function draw() {
+    const { age } = freshness.judge();
+    element.classList.toggle('unread', age !== 'live');
+    const [first = '', second = ''] = { live: texts, delayed: ['Delayed'], old: ['Out of date'] }[age] ?? [];
+    write(measured, first);
+    write(total, second);
+  }
   const stop = repeat(async () => {
-    const values = await readTags(name, namings[0]).catch((error) => {
-      // A program of the user's own may drive a model, and have other tags.
-      if (error.status === 400) namings.shift();
-      if (namings.length === 0) {
-        stop();
-        withoutPicture.add(name);
-      }
-    });
-    element.classList.toggle('unread', !values);
-    if (!values) return;
-    const [measurement, produced] = values.map(Number);
-    update(Math.min(1, measurement / FULL_SCALE), produced - (before ?? produced));
-    before = produced;
-    write(measured, `${reading} ${number(measurement)}`);
-    write(total, `Made ${number(produced)}`);
+    const values = await freshness.time(readTags(name, namings[0]), draw, waitForScanMs(name));
+    // A program of the user's own may drive a model, and have other tags.
+    if (values.status === 400) namings.shift();
+    if (namings.length === 0) {
+      stop();
+      withoutPicture.add(name);
+    }
+    if (Array.isArray(values)) {
+      const [measurement, produced] = values.map(Number);
+      update(Math.min(1, measurement / FULL_SCALE), produced - (before ?? produced));
+      before = produced;
+      texts = [`${reading} ${number(measurement)}`, `Made ${number(produced)}`];
+    }
+    draw();
   }, READ_EVERY_MS);
-  return { name, element, stop };
+  return { name, element, freshness, draw, stop };
 }
 
 let shown = [];
+
+/** `Live` only if all pictures on show are. */
+export function ageOfMachines() {
+  const words = { old: 'Out of date', delayed: 'Delayed', unread: 'Reading', live: 'Live' };
+  const ages = shown.map(({ freshness }) => freshness.judge().age);
+  return words[Object.keys(words).find((age) => ages.includes(age)) ?? 'unread'];
+}
 
 /** Shows the first machine of each kind in place of all others. False if there is none. */
 export function showMachines(parent, controllers) {
@@ -111,5 +127,6 @@ export function showMachines(parent, controllers) {
     shown = wanted.map(machine);
     parent.append(...shown.map(({ element }) => element));
   }
+  for (const { draw } of shown) draw();
   return shown.length > 0;
 }

@@ -4,6 +4,7 @@ import { findTroubles } from './advice.js';
 import { fetchOverview, forgetToken, hasToken, repeat, setToken, source } from './api.js';
 import { closeController, drawController } from './controller.js';
 import { byId, clock, reveal, write } from './dom.js';
+import { judgeBy } from './freshness.js';
 import { drawOverview } from './overview.js';
 import { closeProgram, showProgram } from './program.js';
 import { listenToSearch } from './search.js';
@@ -20,7 +21,7 @@ const LONGEST_TOKEN = 1000;
 let overview;
 /** When the first request was made that has not brought an overview. */
 let askingSince;
-/** The controller or program on show, if any. */
+/** The controller or program on show. It is empty for the overview. */
 let shown;
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
@@ -31,6 +32,7 @@ function draw() {
     history.replaceState(null, '', location.pathname);
     signIn(token);
   }
+  judgeBy(overview);
   const chosen = fragment().get('controller');
   const controller = overview?.controllers.find(({ name }) => name === chosen);
   const program = controller ? undefined : overview?.controllers.find(({ name }) => name === fragment().get('program'));
@@ -51,10 +53,10 @@ function draw() {
     closeController();
     if (overview && !program) drawOverview(overview);
   }
-  // The link that was followed is hidden now, and would leave the keyboard nowhere.
-  const subject = controller?.name ?? (program && `program of ${program.name}`);
+  // The link or the form that was used is hidden now, and would leave the keyboard nowhere.
+  const subject = controller?.name ?? (program ? `program of ${program.name}` : overview && '');
   if (subject !== shown && (subject || document.activeElement !== byId('search'))) {
-    byId(controller ? 'controller-name' : program ? 'program-name' : 'headline').focus();
+    byId(controller ? 'controller-name' : program ? 'program-name' : overview ? 'headline' : 'token').focus();
   }
   shown = subject;
   const troubles = overview ? findTroubles(overview, overview.controllers, overview.hosts) : [];

@@ -758,6 +758,8 @@ components:
         stranded: {type: array, items: {type: string}, description: "The hosts that may go on with it by themselves once they reach its couplers and hosts"}
         forces: *count
         field: {type: string, description: Overview only}
+        edition: {type: string, description: "Overview only. It changes when the primary's program does"}
+        unconfirmed_couplers: {type: array, items: {type: string}, description: "Overview only. While the program does not run, those with outputs that have not confirmed their safe values"}
         model: {type: string, description: Overview only}
         scan_ns: &total
           type: integer
@@ -857,6 +859,7 @@ components:
         owes_removed: {type: boolean, description: It still tries to send safe values to a device that a deploy has removed}
         locked_couplers: *texts
         maybe_locked_couplers: *texts
+        unconfirmed_couplers: *texts
         stands_still: {type: boolean, description: "Its scan thread is over 0.6 s and a period behind, so the rest may no longer be so"}
         period_ns: {type: integer, description: The period that it runs at or would start with}
         edition: {type: integer, description: "From the owner: the id of the program that runs"}

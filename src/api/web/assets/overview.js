@@ -5,7 +5,7 @@ import { isOperator, killHost } from './api.js';
 import { byId, controllerLink, count, figure, html, number, reveal, set, show, write } from './dom.js';
 import { isRunning, judgeController, judgeHost, lineOf, worst } from './health.js';
 import { showHistory } from './history.js';
-import { showMachines } from './machines.js';
+import { ageOfMachines, showMachines } from './machines.js';
 import { matching, query, searchFor } from './search.js';
 import { couplersAre, hasTripped, total } from './troubles.js';
 
@@ -170,8 +170,8 @@ function drawPanels() {
 function drawMachines() {
   const line = chosenLine ?? (latest.demo ? latest.controllers.map(lineOf)[0] : undefined);
   const members = latest.controllers.filter((each) => lineOf(each) === line);
-  write(byId('machines-line'), `${latest.stale ? 'Out of date' : 'Live'}, one of each kind on ${line}`);
   reveal(byId('machines-panel'), showMachines(byId('machines'), members));
+  write(byId('machines-line'), `${ageOfMachines()}, one of each kind on ${line}`);
 }
 
 export function drawOverview(overview) {

@@ -5,7 +5,7 @@ import { askCopies, listTags, repeat } from './api.js';
 import { drawCapture, findCapturesElsewhere, forgetConditions, listCaptures, readCapture } from './captures.js';
 import { drawCode } from './code.js';
 import { byId, clock, controllerLink, figure, html, number, set, show, write } from './dom.js';
-import { watchLateness } from './lateness.js';
+import { watchFreshness } from './freshness.js';
 import { drawVariable } from './variable.js';
 
 const READ_EVERY_MS = 500;
@@ -16,7 +16,7 @@ const MOST_SUGGESTED = 50;
 
 /**
  * The controller on show: its `name`, its `tags` once they are wanted, the `stops` of its timers, the
- * `latest` live page and its `place`, the `lateness` of its answers, and the place that is `unmarked`.
+ * `latest` live page and its `place`, the `freshness` of its answers, and the place that is `unmarked`.
  */
 let open;
 /** The address that was last asked for, what has been drawn, and where the code was scrolled to. */
@@ -26,13 +26,13 @@ let reading = false;
 const queryOf = (all) => Object.fromEntries(Object.entries(all).filter(([key]) => key !== 'program' && key !== 'plot'));
 const placeOf = ({ program, unit, instance, at, number: line }) => JSON.stringify([program, unit, instance, at, line]);
 
-function drawScan(page, { saved }, failed = false) {
+function drawScan(page, { saved }) {
   const ms = String(Math.floor(page.time_us / 1000) % 1000).padStart(3, '0');
-  const age = saved || !page.live ? 'recorded' : open.lateness.isLate() ? 'delayed' : failed ? 'old' : 'live';
+  const age = saved || !page.live ? 'recorded' : open.freshness.judge().age;
   const isOld = age !== 'live';
   set(byId('program-summary'), { class: `panel ${!page.ran ? 'alarm' : isOld ? 'warning' : 'normal'}` });
   show(byId('scan'), [
-    ...page.ran ? [] : [figure('did not run', 'the couplers held their safe values', 'alarm')],
+    ...page.ran ? [] : [figure('did not run', 'safe values took the place of its outputs', 'alarm')],
     ...saved && page.replaced ? [figure('earlier program', 'but links and couplers are named as they are now', 'warning')] : [],
     figure(age, 'values, at the end of one scan', isOld ? 'warning' : 'normal'),
     figure(number(page.cycle), 'scan'),
@@ -42,7 +42,7 @@ function drawScan(page, { saved }, failed = false) {
 
 function draw(page, wanted, key) {
   const failed = page instanceof Error;
-  drawn = failed ? undefined : { key, picked: page.picked };
+  drawn = failed ? undefined : { key, picked: page.picked, isLive: page.live };
   // A deploy may have taken the unit away.
   const wayOut = page.status === BAD_INPUT && wanted.unit ? [' ', html('a', { href: linkToCode(), class: 'leads' }, 'Go to the first unit')] : [];
   show(byId('program-problem'), failed ? [html('span', {}, `${page.status === BUSY ? 'Waiting' : 'Not read'}: ${page.message}`, ...wayOut)] : []);
@@ -50,7 +50,7 @@ function draw(page, wanted, key) {
   if (failed) {
     // What was last drawn is of another time than this capture.
     if (wanted.saved && page.status !== BUSY) for (const id of ['code', 'scan', 'variable']) show(byId(id), []);
-    else if (!wanted.saved && open.latest) drawScan(open.latest, wanted, true);
+    else if (!wanted.saved && open.latest) drawScan(open.latest, wanted);
     return;
   }
   drawScan(page, wanted);
@@ -76,14 +76,14 @@ function followDeploy(page, wanted) {
   if (places.length === 1 && ('at' in wanted || 'number' in wanted)) moveTo({ at: places[0], number: undefined });
 }
 
-/** Says that the values are delayed as soon as the host keeps the page waiting. */
+/** The values on show may grow old while no answer comes. */
+function redrawAge() {
+  if (open?.latest && drawn?.isLive && !view().saved) drawScan(open.latest, view());
+}
+
 function askForPage(wanted) {
-  const shown = open;
-  const reading = askCopies(wanted.program, 'program', queryOf(wanted)).catch((error) => error);
-  if (wanted.saved) return reading;
-  return shown.lateness.time(reading, () => {
-    if (open === shown && shown.latest && drawn && !view().saved) drawScan(shown.latest, wanted);
-  });
+  const reading = askCopies(wanted.program, 'program', queryOf(wanted));
+  return wanted.saved ? reading.catch((error) => error) : open.freshness.time(reading, redrawAge);
 }
 
 async function readOnce() {
@@ -123,10 +123,11 @@ export function showProgram({ name }) {
     write(byId('program-name'), `${name}: program`);
     set(byId('to-controller'), { href: controllerLink(name) });
     write(byId('to-controller'), `← ${name}`);
-    open = { name, lateness: watchLateness() };
+    open = { name, freshness: watchFreshness(name) };
     findCapturesElsewhere(name);
     open.stops = [repeat(read, READ_EVERY_MS), repeat(listCaptures, LIST_EVERY_MS)];
   }
+  redrawAge();
   if (asked !== location.hash) read();
 }
 

@@ -1,9 +1,10 @@
 // One controller's live tags, each with its trend.
 
-import { listForces, listTags, readTags, repeat, statusOf } from './api.js';
+import { listForces, listTags, readTags, repeat, statusOf, waitForScanMs } from './api.js';
 import { byId, html, set, show, write } from './dom.js';
+import { watchFreshness } from './freshness.js';
 import { isRunning } from './health.js';
-import { watchLateness } from './lateness.js';
+import { aboutOutputs } from './outputs.js';
 import { timeAxis, trend, valueOf } from './trend.js';
 
 const READ_EVERY_MS = 500;
@@ -18,18 +19,19 @@ const PLAIN_TYPE = /^(BOOL|BYTE|[DL]?WORD|U?[SDL]?INT|L?REAL)$/;
 /** NaN for a value that has no trend. */
 const toNumber = (text) => Number({ TRUE: 1, FALSE: 0 }[text] ?? text.replace(/^16#/, '0x'));
 
-function tagRow(name, text, last, tone = 'normal') {
+function tagRow(name, text, last, { tone = 'normal', isAdded } = {}) {
   const value = valueOf(text);
   const cells = value === text || last
     ? [html('td', { class: 'value' }, value), html('td', {}, last)]
     : [html('td', { colspan: 2 }, value)];
-  return html('tr', { class: tone, 'data-key': name }, html('td', { class: 'name' }, name), ...cells);
+  const drop = isAdded ? html('button', { type: 'button', 'data-drop': name, 'aria-label': `Stop watching ${name}` }) : '';
+  return html('tr', { class: tone, 'data-key': name }, html('td', { class: 'name' }, name, drop), ...cells);
 }
 
 function noteFor(status) {
   return isRunning(status)
     ? 'Each trend spans its lowest and highest value'
-    : 'The program does not run. The couplers hold their safe values, and not these outputs';
+    : `The program does not run, so the couplers are not sent these values. ${aboutOutputs([status])}`;
 }
 
 function showAge(title, note, tone = 'normal') {
@@ -46,42 +48,50 @@ function hasTags(controller, names) {
   });
 }
 
-/** Watches until the result is called. `favourites` come first, if the program has them. */
+/**
+ * `favourites` come first, if the program has them. Call the result's `draw` with each overview, and
+ * its `stop` in the end.
+ */
 export function watchTags(controller, favourites) {
   /** By tag, its recent points. */
-  const watched = new Map();
+  let watched = new Map();
   /** The tags that the user has added, which the tab remembers through a reload. */
   const storageKey = `tags of ${controller}`;
   const added = new Set(JSON.parse(sessionStorage.getItem(storageKey)));
-  let listed = false;
+  /** The edition of the program whose tags were listed. It is undefined if they must be listed again. */
+  let listed;
+  /** A read has been refused, so the program may lack a favourite or an added tag. */
+  let hasDoubt = false;
+  const freshness = watchFreshness(controller);
   let stopped = false;
   const opened = Date.now();
   let readAt = opened;
   let stretch = 0;
 
+  /** Each check of a tag waits for a scan, so none is made unless a read has been refused. */
   async function list() {
+    const { edition = '' } = statusOf(controller);
     const tags = await listTags(controller);
-    if (favourites.length > 0 && await hasTags(controller, favourites)) {
-      for (const name of favourites) watched.set(name, []);
-    }
+    const has = async (some) => !hasDoubt || hasTags(controller, some);
     const plain = tags.filter(({ type, constant }) => !constant && PLAIN_TYPE.test(type));
-    for (const { name } of plain.slice(0, FIRST_TAGS)) watched.set(name, []);
+    const names = [...favourites.length > 0 && await has(favourites) ? favourites : [], ...plain.slice(0, FIRST_TAGS).map(({ name }) => name)];
     for (const name of added) {
-      if (await hasTags(controller, [...watched.keys(), name])) watched.set(name, []);
+      if (await has([...new Set([...names, name])])) names.push(name);
     }
+    watched = new Map(names.map((name) => [name, watched.get(name) ?? []]));
     show(byId('tag-names'), tags.map(({ name, type }) => html('option', { value: name }, type)));
-    listed = true;
+    listed = edition;
   }
 
   function row(name, text, now, spanMs) {
     const points = [...watched.get(name), { time: now, value: toNumber(text), text, stretch }]
       .filter(({ time, value }) => now - time < TREND_MS && Number.isFinite(value));
     watched.set(name, points);
-    return tagRow(name, text, trend(points, now, spanMs));
+    return tagRow(name, text, trend(points, now, spanMs), { isAdded: added.has(name) });
   }
 
   async function read() {
-    if (!listed) await list();
+    if (listed === undefined || listed !== (statusOf(controller).edition ?? listed)) await list();
     const names = [...watched.keys()];
     const [values, forces] = await Promise.all([
       names.length > 0 ? readTags(controller, names) : [],
@@ -90,13 +100,13 @@ export function watchTags(controller, favourites) {
     if (stopped) return;
     const forced = new Map(forces);
     const now = Date.now();
-    if (now - readAt > BREAK_AFTER_MS + 2 * statusOf(controller).period_ms) stretch += 1;
+    if (now - readAt > BREAK_AFTER_MS + waitForScanMs(controller)) stretch += 1;
     readAt = now;
     const spanMs = Math.min(TREND_MS, SHORTEST_TREND_MS * Math.ceil((now - opened + 1) / SHORTEST_TREND_MS));
-    const rows = names.map((name, index) => row(name, values[index], now, spanMs));
+    const rows = names.flatMap((name, index) => (watched.has(name) ? row(name, values[index], now, spanMs) : []));
     show(byId('tags'), [
-      ...forces.map(([name, text]) => tagRow(name, text, 'forced', 'warning')),
-      ...rows.filter((_, index) => !forced.has(names[index])),
+      ...forces.map(([name, text]) => tagRow(name, text, 'forced', { tone: 'warning' })),
+      ...rows.filter((each) => !forced.has(each.dataset.key)),
     ]);
     show(byId('time-axis'), [timeAxis(spanMs)]);
   }
@@ -117,6 +127,15 @@ export function watchTags(controller, favourites) {
     }
   }
 
+  byId('tags').onclick = ({ target }) => {
+    const name = target.dataset.drop;
+    if (name === undefined) return;
+    added.delete(name);
+    watched.delete(name);
+    sessionStorage.setItem(storageKey, JSON.stringify([...added]));
+    show(byId('tags'), [...byId('tags').children].filter((each) => each.dataset.key !== name));
+  };
+
   byId('add-tag').onsubmit = (event) => {
     event.preventDefault();
     const name = byId('tag-name').value.trim();
@@ -124,31 +143,35 @@ export function watchTags(controller, favourites) {
     else add(name);
   };
 
+  function draw() {
+    if (stopped) return;
+    const { age, reason } = freshness.judge();
+    byId('tags').classList.toggle('unread', age === 'old');
+    if (age === 'old') showAge('Old tags', `Not read: ${reason}`, 'warning');
+    else if (age === 'delayed') showAge('Delayed tags', 'The host keeps this page waiting, so these values may be old', 'warning');
+    else if (age === 'live') showAge('Live tags', noteFor(statusOf(controller)));
+    else showAge('Tags', 'Waiting for a scan');
+  }
+
+  /** The program may lack a tag that was listed unchecked, or a deploy may have taken one away. */
+  const readWhatIsThere = () => read().catch((error) => {
+    if (error.status !== BAD_INPUT) throw error;
+    hasDoubt = true;
+    listed = undefined;
+    return read();
+  });
+
   show(byId('tags'), []);
   byId('tag-problem').textContent = '';
-  showAge('Tags', '');
-  const lateness = watchLateness();
-  let failure;
-  const showDelay = () => {
-    if (!stopped && !failure) showAge('Delayed tags', 'The host keeps this page waiting, so these values may be old', 'warning');
-  };
-  const stop = repeat(async () => {
-    // A read waits for a scan.
-    const graceMs = 2 * (statusOf(controller)?.period_ms ?? 0);
-    failure = await lateness.time(read().catch((error) => error), showDelay, graceMs);
-    if (stopped) return;
-    // A deploy has taken one of the tags away.
-    if (failure?.status === BAD_INPUT) {
-      watched.clear();
-      listed = false;
-    }
-    byId('tags').classList.toggle('unread', Boolean(failure));
-    if (failure) showAge('Old tags', `Not read: ${failure.message}`, 'warning');
-    else if (lateness.isLate()) showDelay();
-    else showAge('Live tags', noteFor(statusOf(controller)));
+  const stopReading = repeat(async () => {
+    await freshness.time(readWhatIsThere(), draw, waitForScanMs(controller));
+    draw();
   }, READ_EVERY_MS);
-  return () => {
-    stopped = true;
-    stop();
+  return {
+    draw,
+    stop() {
+      stopped = true;
+      stopReading();
+    },
   };
 }

@@ -3,8 +3,10 @@
 // `applies` picks the controllers or hosts that have it, and `label` is its short name on one of
 // them. `title` is given them all. A step is a sentence and a function from each of them to a
 // command, less `vplc` and the description, and perhaps a test of whether the step is needed.
-// Kinds are in order of urgency.
+// Kinds are in order of urgency. No text here calls a controller's outputs safe: a kind with `halts`
+// keeps the program from running, and outputs.js adds what is known of them.
 
+import { ALARMS, DRAIN_HOST, START_HOST } from './alarms.js';
 import { count } from './dom.js';
 
 const are = (amount, noun) => `${count(amount, noun)} ${amount === 1 ? 'is' : 'are'}`;
@@ -24,7 +26,7 @@ const waitsForCouplers = (each) => waitsForInputs(each) && (each.silent_couplers
 
 const awaitsHosts = (each) => each.state === 'unknown' && !each.unasked && !each.stranded;
 
-const WAITS = 'The program does not run, and all its outputs are safe. It goes on by itself when the inputs return, so keep clear of the machine.';
+const WAITS = 'The program does not run. It goes on by itself when the inputs return, so keep clear of the machine.';
 const HEAR_SENDERS = [
   ['End the trouble of the controllers that send. The signals then return by themselves.'],
   ['If those are running, check the network between the hosts. This shows which they are:', () => 'status'],
@@ -59,7 +61,8 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'lost, and restarts by itself',
     title: (all) => `${are(all.length, 'controller')} lost, and may restart at any moment`,
     detail: (each) => each.awaited && `waits for ${each.awaited.join(', ')}`,
-    effect: 'No copy is left running, and the outputs are safe for now. It restarts by itself as soon as it can, so keep clear of the machine.',
+    halts: true,
+    effect: 'No copy is left running. It restarts by itself as soon as it can, so keep clear of the machine.',
     steps: [
       ['Start the hosts that are down. A restart needs all of the controller\'s hosts.', undefined, hostsInTrouble],
       ['If it stays lost, this restarts it or says why it cannot:',
@@ -71,7 +74,8 @@ export const CONTROLLER_TROUBLES = [
     applies: (each) => each.state === 'lost' && !each.restarts_by_itself,
     label: () => 'lost',
     title: (all) => `${are(all.length, 'controller')} lost`,
-    effect: 'No copy is left running. The outputs are safe, and the machine stands still until somebody restarts it.',
+    halts: true,
+    effect: 'No copy is left running, until somebody restarts it.',
     steps: [
       ['Make sure that the machine may move. Then restart from the values on disk:',
         (each, all) => (all.length > 1 ? 'resume --lost' : `resume ${each.name}`)],
@@ -83,7 +87,8 @@ export const CONTROLLER_TROUBLES = [
     label: (each) => `waits for ${each.awaited.join(', ')}`,
     title: (all) => `${are(all.length, 'controller')} waiting for hosts that are down`,
     detail: (each) => `waits for ${each.awaited.join(', ')}`,
-    effect: 'No copy is left running, and the outputs are safe. If one of those hosts stopped it cleanly, it starts when that host is back, so keep clear of the machine.',
+    halts: true,
+    effect: 'No copy is left running. If one of those hosts stopped it cleanly, it starts when that host is back, so keep clear of the machine.',
     steps: [
       ['Start the hosts that are down. A restart needs all of the controller\'s hosts.', undefined, hostsInTrouble],
       ['If it is then lost, make sure that the machine may move, and restart from the values on disk:',
@@ -96,7 +101,8 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'refused',
     title: (all) => `${have(all.length, 'controller')} a program that this release refuses`,
     detail: (each) => each.fault,
-    effect: 'It does not start. The outputs are safe, and retained values are kept.',
+    halts: true,
+    effect: 'It does not start. Retained values are kept.',
     steps: [['Mend the program, and deploy it. It may then start at once, so keep clear of the machine.']],
   },
   {
@@ -105,7 +111,8 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'faulted',
     title: (all) => `${have(all.length, 'controller')} faulted`,
     detail: (each) => each.fault,
-    effect: 'The program met an error. The outputs are safe, and the machine stands still. Retained values are kept.',
+    halts: true,
+    effect: 'The program met an error, and does not run. Retained values are kept.',
     steps: [
       ['Remove the cause: correct the value or the program, or roll back a deploy that brought it.'],
       ['Make sure that the machine may move, and restart:', (each) => `resume ${each.name}`],
@@ -117,6 +124,7 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'cut off',
     title: (all) => `${are(all.length, 'controller')} cut off from couplers or hosts`,
     detail: (each) => `too few answer ${each.stranded.join(', ')}`,
+    halts: true,
     effect: 'The program does not run. It may go on by itself when they answer, so keep clear of the machine.',
     steps: [['Check the field and the network. Then see whether it needs a resume:', () => 'status']],
   },
@@ -126,6 +134,7 @@ export const CONTROLLER_TROUBLES = [
     label: (each) => `unknown: could not ask ${each.unasked.join(', ')}`,
     title: (all) => `The state of ${count(all.length, 'controller')} is unknown`,
     detail: (each) => `could not ask ${each.unasked.join(', ')}`,
+    halts: true,
     effect: 'The hosts that may run it do not answer. The machine may still be running.',
     steps: [['Look at the line before you restart anything, and ask from another computer:', () => 'status']],
   },
@@ -135,6 +144,7 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'waits for inputs',
     title: (all) => `${are(all.length, 'controller')} waiting for silent couplers`,
     detail: silentNames,
+    halts: true,
     effect: WAITS,
     steps: HEAR_COUPLERS,
   },
@@ -144,6 +154,7 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'waits for a link',
     title: (all) => `${are(all.length, 'controller')} waiting for other controllers`,
     detail: senders,
+    halts: true,
     effect: WAITS,
     steps: HEAR_SENDERS,
   },
@@ -152,7 +163,8 @@ export const CONTROLLER_TROUBLES = [
     applies: (each) => waits(each) && lacksStandby(each),
     label: () => 'waits for a standby',
     title: (all) => `${are(all.length, 'controller')} waiting for a standby`,
-    effect: 'It may not run without one, so its outputs are safe. It goes on by itself when it has one, so keep clear of the machine.',
+    halts: true,
+    effect: 'It may not run without one. It goes on by itself when it has one, so keep clear of the machine.',
     steps: [['To keep it from moving:', (each) => `stop ${each.name}`], ...FIND_STANDBYS],
   },
   {
@@ -161,7 +173,7 @@ export const CONTROLLER_TROUBLES = [
     label: (each) => count(each.silent_couplers.length, 'silent coupler'),
     title: (all) => `${couplersAre(all, 'silent_couplers')} silent`,
     detail: silentNames,
-    effect: 'The program has old or substitute inputs from them. One that hears no controller has put its outputs safe.',
+    effect: 'The program has old or substitute inputs from them. One that hears no controller goes safe by its watchdog.',
     steps: HEAR_COUPLERS,
   },
   {
@@ -187,7 +199,8 @@ export const CONTROLLER_TROUBLES = [
     applies: isStopped,
     label: () => 'stopped',
     title: (all) => `${are(all.length, 'controller')} stopped`,
-    effect: 'Somebody has stopped the program, and its outputs are safe. The history says who.',
+    halts: true,
+    effect: 'The program is held until somebody starts it. The history says who stopped it, or why it came back stopped.',
     steps: [
       ['One that lacks inputs or a standby runs only once it has them, and then with no further warning.', undefined,
         (all) => all.some((each) => each.lacks_inputs || lacksStandby(each))],
@@ -201,7 +214,8 @@ export const CONTROLLER_TROUBLES = [
     applies: (each) => each.state === 'starting',
     label: () => 'starting',
     title: (all) => `${are(all.length, 'controller')} starting`,
-    effect: 'The outputs are safe until its hosts and its couplers have answered. It then starts by itself.',
+    halts: true,
+    effect: 'It starts by itself once its hosts and its couplers have answered.',
     steps: [
       ['Start the hosts that are down.', undefined, hostsInTrouble],
       HEAR_COUPLERS[1],
@@ -212,7 +226,7 @@ export const CONTROLLER_TROUBLES = [
     applies: (each) => each.state === 'degraded' && each.primary === null,
     label: () => 'no primary answers',
     title: (all) => `${are(all.length, 'controller')} waiting for a primary`,
-    effect: 'A standby is taking over, which normally takes under two scans. If this lasts, the outputs are safe and the machine stands still.',
+    effect: 'A standby is taking over, which normally takes under two scans. If this lasts, the program does not run, and the outputs are left to their watchdogs.',
     steps: [['If it lasts, check the network between the hosts and the couplers.'], HEAR_COUPLERS[1]],
   },
   {
@@ -286,60 +300,9 @@ export const CONTROLLER_TROUBLES = [
   },
 ];
 
-const START_HOST = ['Start it on its machine, by its vplc-host service or with:', (each) => `host ${each.name}`];
-const DRAIN_HOST = ['Move its controllers to other hosts, without a stop:', (each) => `drain ${each.name}`];
 const whereabouts = (each) => (each.rack === each.name ? each.address : `${each.rack}, ${each.address}`);
 const STANDBYS_TOOK_OVER = 'Standbys on other hosts have taken over its controllers, except any that are listed here.';
 
-/** Hosts word their alarms themselves. Each is of the first kind that it matches. */
-const ALARMS = [
-  [/^its multicast/, 'couplers that its multicast does not reach', 'Scans go on, but take more CPU.',
-    [['Give the switches an IGMP querier, and let multicast through any firewall.'], ['If the network is to have no multicast, set multicast = false in [tuning].']]],
-  [/^network [ab] does not reach|^nothing answers it on network/, 'paths with one network left', 'Scans go on by the other network, but a fault there would now stop lines.',
-    [['If all hosts name the same machine, check its cable and card. If nothing answers any host, check the switch.'],
-      ['If a segment has only one port, give it one_port = true in the description:', () => 'deploy']]],
-  [/^it cannot test its paths/, 'paths that cannot be tested', 'Scans go on, but a dead network would not be noticed until the other fails too.',
-    [["Let all UDP from the machines that the alarm names through this host's firewall."]]],
-  [/scan thread has stood still/, 'a scan thread that stands still', 'Its controllers run only if a standby has taken over.',
-    [['Look for another program that takes its CPUs. If there is none, restart the host.']]],
-  [/networks a and b/, 'networks that are cabled wrongly', 'Scans go on, but one fault may stop both networks.',
-    [['Give each network its own switch and its own card in each machine, with no cable between the switches.']]],
-  [/`networks`/, 'other networks than the description', 'Scans go on, but the host may depend on one network.',
-    [DRAIN_HOST, ['Then check its address, and restart it.']]],
-  [/latched inputs/, 'missed pulses', 'They came while a program did not run, or faster than it scans. The alarm ends a minute after the last.',
-    [['Check the counts that those inputs feed.']]],
-  [/came due before its last run/, 'a task that overruns', 'That task runs late, and the others do not. The alarm ends a minute after the last overrun.',
-    [['Give it less work, a longer INTERVAL or a larger SLICE, and deploy.']]],
-  [/not formatted/, 'a data folder that is not formatted', 'Controllers that have no stored values do not start by themselves.',
-    [['Stop the host. If its data folder should have data, mount that or put it back. Only if the host is new:', (each) => `format ${each.name}`], START_HOST]],
-  [/plant\.id/, "another plant's stored values", 'They have been set aside whole. It catches up from the controllers that run.',
-    [['If the values are right and the keys are wrong, do as the alarm says.']]],
-  [/cannot (start|catch up) without/, 'a wait for another host', 'Its own stored values may be old ones, and only that host can tell.',
-    [['Start the hosts that the alarm names.']]],
-  [/\bdisk\b|cannot be written/, 'a disk alarm', 'Scans go on, but writes may not be confirmed, and a power cut could lose recent values.',
-    [DRAIN_HOST, ['Then free some space, or replace the disk.']]],
-  [/stored state/, 'damaged stored values', 'Running controllers are not affected. One that restarts from this disk may get older values.',
-    [DRAIN_HOST, ['Then check the disk, and restart the host.']]],
-  [/host\.key/, 'the wrong key', 'It cannot be a standby for the other hosts, nor they for it.',
-    [["Give it the others' host.key, and stop it."], START_HOST]],
-  [/no named token.*etcd/, 'no list of tokens', 'Scans go on, but it refuses personal tokens until it knows which have been revoked.',
-    [['Start etcd and the hosts that are down.']]],
-  [/no named token/, 'no list of tokens', "Scans go on, but it refuses personal tokens until it knows which have been revoked.",
-    [['Start the hosts that are down. If they cannot come back, revoke every named token:',
-      () => 'token trust']]],
-  [/MQTT|Modbus server/, 'trouble serving SCADA', 'Scans go on, but SCADA or a panel may not get values from this host.',
-    [['Put right what the alarm names: the broker, its rights or the port.']]],
-  [/etcd is full/, 'a full etcd', 'Scans go on, but nothing can be deployed, rolled back or revoked.',
-    [['Make room in etcd, as the alarm says.']]],
-  [/the etcd member/, 'lost an etcd member', 'Scans go on. Deploys, rollbacks and revocations work only while most members answer.',
-    [['Start vplc-etcd on the machine that the alarm names, or check the path to it.']]],
-  [/datagrams/, 'a network alarm', 'Lost packets can cause takeovers, and at worst trips. The alarm ends a minute after the last loss.',
-    [['Check its network card, cable and firewall.'], DRAIN_HOST]],
-  [/deploy|revision|accept-loss/, 'a deploy to finish', 'Some controllers do not run the program that was last deployed, or cannot use this host.',
-    [['See what is held up, and why:', () => 'deploy --dry-run'], ['Once that is put right:', () => 'deploy']]],
-  [/./, 'an alarm', 'Its controllers run on, but it may not do all that it should.',
-    [['See its log. If the alarm lasts, move its controllers to other hosts:', DRAIN_HOST[1]]]],
-];
 const alarmsOf = (host, kind) => (host.alarms ?? []).filter((text) => ALARMS.find(([pattern]) => pattern.test(text)) === kind);
 
 export const HOST_TROUBLES = [
@@ -400,9 +363,10 @@ export const REFUSING_PLANT = {
 export const SILENT_PLANT = {
   tone: 'alarm',
   title: () => 'No host answers',
-  effect: 'The lines may still be running: it may be only this computer that is cut off. All else on this page is out of date.',
+  effect: 'This page cannot tell whether the plant was shut down, has lost power, or runs on beyond a cut. Keep clear of the machines until you know. All else on this page is out of date.',
   steps: [
     ["Check this computer's network, and ask from another:", () => 'status'],
+    ['After a shutdown, start the fields and hosts. The machines then start by themselves.'],
     ['After a power cut, start the fields and hosts. Make sure that the machines may move, and then:', () => 'resume --lost'],
   ],
 };
