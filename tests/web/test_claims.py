@@ -166,7 +166,8 @@ class SmallPlantTest(PageCase):
               const states = ['starting', 'degraded', 'faulted', 'stopped', 'lost', 'refused'];
               const more = [{}, {halts: ['operator']}, {halts: ['standby']},
                             {restarts_by_itself: true}, {lacks_inputs: true},
-                            {state: 'unknown', awaited: ['a']}, {state: 'unknown', stranded: ['a']}];
+                            {state: 'unknown', awaited: ['a']},
+                            {state: 'unknown', stranded: ['a']}];
               const list = document.getElementById('own-advice');
               const isClaimed = (doubt) => states.some(state => more.some(rest => {
                 const each = {name: 'x', state, primary: null, standbys: [], ...rest, ...doubt};
