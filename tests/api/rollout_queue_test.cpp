@@ -82,6 +82,24 @@ TEST_F(RolloutQueueTest, ChangesSeveralOnAHostAsFarAsItsLaneAndLinkHaveTime) {
   EXPECT_EQ(at_once(1000, 10'000'000'000), 4);
 }
 
+TEST_F(RolloutQueueTest, GivesSendersTheirTurnsBeforeThoseThatWaitForThem) {
+  const auto link = [&](std::uint32_t from, std::uint32_t to) {
+    plant_.controllers[to].links.incoming.push_back({.sender = plant_.controllers[from].name});
+  };
+  const auto order = [&] {
+    deploy::RolloutQueue queue(plant_, {0, 1, 2, 3}, status_);
+    std::vector<std::uint32_t> taken;
+    while (const auto next = queue.take()) queue.release(taken.emplace_back(*next));
+    return taken;
+  };
+  for (const std::uint32_t to : {0, 1, 2}) link(to + 1, to);
+  // Its sender does not change.
+  link(4, 3);
+  EXPECT_THAT(order(), testing::ElementsAre(3, 2, 1, 0));
+  link(0, 3);
+  EXPECT_THAT(order(), testing::ElementsAre(0, 3, 2, 1));
+}
+
 TEST_F(RolloutQueueTest, FollowsCopiesThatMove) {
   for (std::optional<client::HostReport>& host : status_.hosts) host = client::HostReport{};
   seat(0, 0, Role::primary);

@@ -18,6 +18,21 @@ constexpr double kMostCalls = 4;
 /// A host's resources. Its lanes follow.
 enum Resource : std::uint8_t { kCalls, kLink, kFirstLane };
 
+/// By controller, those of `controllers` whose values it cannot do without.
+std::vector<std::vector<std::uint32_t>> vital_senders(const plant::Plant& plant,
+                                                      const std::set<std::uint32_t>& controllers) {
+  std::unordered_map<std::string_view, std::uint32_t> indexes;
+  for (const std::uint32_t index : controllers) indexes[plant.controllers[index].name] = index;
+  std::vector<std::vector<std::uint32_t>> senders(plant.controllers.size());
+  for (const std::uint32_t index : controllers) {
+    for (const plant::IncomingLink& link : plant.controllers[index].links.incoming) {
+      const auto sender = indexes.find(link.sender);
+      if (link.is_vital() && sender != indexes.end()) senders[index].push_back(sender->second);
+    }
+  }
+  return senders;
+}
+
 }  // namespace
 
 RolloutQueue::RolloutQueue(const plant::Plant& plant, const std::set<std::uint32_t>& controllers,
@@ -25,12 +40,16 @@ RolloutQueue::RolloutQueue(const plant::Plant& plant, const std::set<std::uint32
                            std::map<std::uint32_t, std::size_t> image_bytes)
     : plant_(plant),
       image_bytes_(std::move(image_bytes)),
-      waiting_(controllers.begin(), controllers.end()) {
+      waiting_(controllers.begin(), controllers.end()),
+      follows_(vital_senders(plant, controllers)),
+      has_had_turn_(plant.controllers.size()) {
   for (const plant::Host& host : plant.hosts)
     first_resources_.push_back(first_resources_.back() + kFirstLane + host.lanes());
   // The change of the one that gets the device may wait for it, and would keep the hosts busy.
   std::stable_partition(waiting_.begin(), waiting_.end(), [&](std::uint32_t index) {
-    return passes_on_a_device(plant, plant.controllers[index]);
+    const bool goes_first = passes_on_a_device(plant, plant.controllers[index]);
+    if (goes_first) follows_[index].clear();
+    return goes_first;
   });
   follow(status);
 }
@@ -42,15 +61,20 @@ std::optional<std::uint32_t> RolloutQueue::take() {
     for (const std::uint32_t controller : changing_) {
       for (const Demand& demand : demands_[controller]) taken[demand.resource] += demand.part;
     }
-    const auto next = std::ranges::find_if(waiting_, [&](std::uint32_t controller) {
-      return std::ranges::all_of(demands_[controller], [&](const Demand& demand) {
-        return taken[demand.resource] == 0 || taken[demand.resource] + demand.part <= 1;
-      });
+    auto next = std::ranges::find_if(waiting_, [&](std::uint32_t controller) {
+      const auto has_had_turn = [&](std::uint32_t sender) -> bool { return has_had_turn_[sender]; };
+      return std::ranges::all_of(follows_[controller], has_had_turn) &&
+             std::ranges::all_of(demands_[controller], [&](const Demand& demand) {
+               return taken[demand.resource] == 0 || taken[demand.resource] + demand.part <= 1;
+             });
     });
+    // All that are left wait for each other, which only an old revision's ring of links can do.
+    if (next == waiting_.end() && changing_.empty()) next = waiting_.begin();
     if (next == waiting_.end()) continue;
     const std::uint32_t controller = *next;
     waiting_.erase(next);
     changing_.insert(controller);
+    has_had_turn_[controller] = true;
     // Each taker wakes the next, so that a release does not have them all search the list.
     freed_.notify_one();
     return controller;

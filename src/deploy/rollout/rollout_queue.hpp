@@ -41,6 +41,10 @@ class RolloutQueue {
   std::mutex mutex_;
   std::condition_variable freed_;
   std::list<std::uint32_t> waiting_;
+  /// By controller, those that must have been given their turn before it. Its change may wait for
+  /// theirs, and would meanwhile hold a turn that they need.
+  std::vector<std::vector<std::uint32_t>> follows_;
+  std::vector<bool> has_had_turn_;
   std::set<std::uint32_t> changing_;
   /// By controller, on the hosts that hold a copy or are being given one.
   std::vector<std::vector<Demand>> demands_;
