@@ -31,7 +31,7 @@ struct Services {
         observer(lane_observer),
         random(config.seed),
         outbox(platform, counters, config.share_datagrams),
-        record_pacer(config.link_bits_per_second, config.fastest ? 0.7 : 0.2),
+        record_pacer(config.link_bits_per_second, schedule::share_of_link(config.fastest)),
         fill_pacer(pacer_of_fills(config)) {}
 
   /// Never 0.

@@ -6,6 +6,12 @@
 
 namespace vplc::schedule {
 
+/// The share of its host's link that a lane's records and links of several datagrams may take.
+/// Slower lanes must leave the plant's fastest controllers most of it.
+constexpr double share_of_link(bool is_fastest) {
+  return is_fastest ? 0.7 : 0.2;
+}
+
 /// Holds one kind of bulk traffic to a share of the host's link, so that the small datagrams of
 /// other scans never find a long queue in front of them.
 class Pacer {

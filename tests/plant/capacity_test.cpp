@@ -1,7 +1,5 @@
 #include "plant/placement/capacity.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/device_load.hpp"
 #include "plant/placement/exposure.hpp"
 #include "plant/scratch.hpp"
@@ -15,7 +13,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 using Capacity = Scratch;
-using KnownBugCapacity = Scratch;
 
 Assessment assessed(const Plant& plant) {
   return assess(plant, forecast(plant));
@@ -96,11 +93,14 @@ TEST(Exposure, ACopyThatLosesBothOthersNeedsEveryWitness) {
   EXPECT_TRUE((Holders{.copies = 0b00111}.outlive(0b00011)));
 }
 
-TEST_F(KnownBugCapacity, ASlowControllerThatNeedsMoreThanItsFifthOfTheLinkDoesNotFit) {
+TEST_F(Capacity, ASlowControllerThatNeedsMoreThanItsFifthOfTheLinkDoesNotFit) {
   Plant plant = generated({.hosts = 3, .controllers = "2ms=1,100ms=1", .couplers = 1});
   for (Host& host : plant.hosts) host.link_bits_per_second = 20'000'000;
   for (Controller& each : plant.controllers) each.scan_bytes = each.period_class > 0 ? 50'000 : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(assessed(plant).fits), "fits");
+  EXPECT_FALSE(assessed(plant).fits);
+  EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("that one thread may fill")));
+  for (Host& host : plant.hosts) host.link_bits_per_second *= 4;
+  EXPECT_TRUE(assessed(plant).fits);
 }
 
 }  // namespace

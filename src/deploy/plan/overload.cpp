@@ -12,7 +12,10 @@ namespace vplc::deploy {
 
 std::vector<std::string> new_overloads(const plant::Plant& from, const plant::Plant& to) {
   const std::vector<plant::Usage> after = plant::usual_usage(to);
-  const auto fits = [](const plant::Usage& usage) { return std::max(usage.cpu, usage.link) <= 1; };
+  const auto fits = [](const plant::Usage& usage) {
+    return std::ranges::all_of(plant::kResources,
+                               [&](auto each) { return usage.*each.first <= 1; });
+  };
   if (std::ranges::all_of(after, fits)) return {};
   std::map<std::string, plant::Usage> before;
   const std::vector<plant::Usage> old = plant::usual_usage(from);
@@ -20,8 +23,7 @@ std::vector<std::string> new_overloads(const plant::Plant& from, const plant::Pl
     before[from.hosts[host].name] = old[host];
   }
   std::vector<std::string> lines;
-  for (const auto& [share, resource] : {std::pair{&plant::Usage::cpu, "its busiest core"},
-                                        std::pair{&plant::Usage::link, "its link"}}) {
+  for (const auto& [share, resource] : plant::kResources) {
     for (std::size_t host = 0; host < after.size(); ++host) {
       const std::string& name = to.hosts[host].name;
       const double needed = after[host].*share;

@@ -16,6 +16,8 @@ static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "a vector must be able to 
 
 /// For which a trial follows a run.
 constexpr std::uint32_t kMostSlices = 512;
+/// The scans for which it waits for the next.
+constexpr std::uint64_t kLongestWait = 10'000;
 
 Duration thread_time() {
   timespec time{};
@@ -35,6 +37,37 @@ std::uint64_t count_changes(ByteView before, ByteView after, Region skipped) {
     }
   }
   return changes;
+}
+
+bool is_mid_run(const Trial& trial) {
+  return st::has_run_flag(trial.image, st::kMidRun);
+}
+
+/// A task's first run takes whole slices. Later ones are spread over its interval, and each slice
+/// changes its temporaries again. So this is the mean over an interval with such a run.
+std::uint32_t changes_in_later_runs(Trial& trial, const Controller& controller,
+                                    const st::Program& program) {
+  std::uint64_t interval = 1;
+  for (const st::SlicedTask& task : st::sliced_tasks_of(program))
+    interval = std::max(interval, task.every);
+  const auto scan = [&] {
+    const bool has_ended = !trial.scan();
+    trial.drive(trial.outputs(), controller.period);
+    trial.sample();
+    return has_ended;
+  };
+  for (std::uint64_t left = std::min(interval, kLongestWait); left > 0 && !is_mid_run(trial);
+       --left) {
+    if (!scan()) return 0;
+  }
+  const std::uint64_t scans = std::min<std::uint64_t>(interval, kMostSlices);
+  std::uint64_t changes = 0;
+  for (std::uint64_t count = 0; count < scans; ++count) {
+    const Bytes before = trial.image;
+    if (!scan()) return 0;
+    changes += count_changes(before, trial.image, program.inputs());
+  }
+  return static_cast<std::uint32_t>(changes / scans);
 }
 
 }  // namespace
@@ -111,12 +144,14 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
   };
   // A link may take an input too, so it compares the ends of two scans.
   Bytes last;
+  bool has_long_runs = false;
   for (std::uint32_t scan = 0; scan < scans && !result.fault; ++scan) {
     if (!sent.empty()) last = trial.image;
     trial.sample();
     before = trial.image;
     const Duration cost = timed_scan();
     note_overrun();
+    has_long_runs = has_long_runs || is_mid_run(trial);
     if (scan > 0) {
       costs.push_back(cost);
       changes += count_changes(before, trial.image, program.inputs());
@@ -133,8 +168,7 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
   result.longest = std::ranges::max(costs);
   result.changed_bytes = static_cast<std::uint32_t>(changes / costs.size());
   // A long run shows only at its end whether it fits its interval.
-  for (std::uint32_t scan = 0;
-       scan < kMostSlices && st::has_run_flag(trial.image, st::kMidRun) && !result.fault; ++scan) {
+  for (std::uint32_t scan = 0; scan < kMostSlices && is_mid_run(trial) && !result.fault; ++scan) {
     trial.sample();
     result.longest = std::max(result.longest, timed_scan());
     note_overrun();
@@ -154,6 +188,10 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     trial.drive(trial.outputs(), controller.period);
   }
   result.longest = std::max(result.longest, worst.first);
+  if (has_long_runs && !result.fault) {
+    result.changed_bytes =
+        std::max(result.changed_bytes, changes_in_later_runs(trial, controller, program));
+  }
   return result;
 }
 

@@ -10,6 +10,7 @@
 #include "plant/placement/costs.hpp"
 #include "plant/placement/placement.hpp"
 #include "plant/placement/rooms.hpp"
+#include "schedule/pacer.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -82,8 +83,7 @@ void assess_hosts(const Plant& plant, const std::vector<HostForecast>& hosts, As
                                  plant.hosts[index].name, 100 * host.usual.*share, resource,
                                  100 * host.worst.*share, how_to_relieve(plant, index)));
     };
-    judge(&Usage::cpu, "its busiest core");
-    judge(&Usage::link, "its link");
+    for (const auto& [share, resource] : kResources) judge(share, resource);
   }
 }
 
@@ -166,11 +166,19 @@ void HostLoad::add(const Plant& plant, std::uint32_t host, const Controller& con
   bits_out += sign * work.bits_out;
   bits_in += sign * work.bits_in;
   devices += sign * work.devices;
+  if (work.paced_bits > 0)
+    paced_bits[lane_of(plant.hosts[host], controller)] += sign * work.paced_bits;
 }
 
 Usage HostLoad::usage(const Host& host) const {
+  const auto link = static_cast<double>(host.link_bits_per_second);
+  double lanes_link = 0;
+  for (const auto& [lane, bits] : paced_bits) {
+    lanes_link =
+        std::max(lanes_link, bits / (link * schedule::share_of_link(class_of_lane(lane) == 0)));
+  }
   return {std::reduce(lanes.begin(), lanes.end(), *std::ranges::max_element(cores)),
-          std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second), devices};
+          std::max(bits_out, bits_in) / link, devices, lanes_link};
 }
 
 std::vector<Usage> usual_usage(const Plant& plant) {
@@ -214,7 +222,8 @@ std::vector<HostForecast> forecast(const Plant& plant) {
       const Usage usage = load.usage(plant.hosts[host]);
       Usage& worst = hosts[host].worst;
       worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link),
-               std::max(worst.devices, usage.devices)};
+               std::max(worst.devices, usage.devices),
+               std::max(worst.lanes_link, usage.lanes_link)};
     }
   }
   return hosts;

@@ -2,6 +2,8 @@
 // gone. The costs are those of costs.hpp.
 #pragma once
 
+#include <map>
+
 #include "plant/placement/costs.hpp"
 
 namespace vplc::plant {
@@ -12,7 +14,14 @@ struct Usage {
   double link = 0;  ///< In the busier direction.
   /// The cores that its stock devices take besides, which may be any of the machine's.
   double devices = 0;
+  /// Of the part of the link that one lane may fill with large records and links.
+  double lanes_link = 0;
 };
+
+/// What a message calls each resource that can run out.
+inline constexpr std::array kResources{
+    std::pair{&Usage::cpu, "its busiest core"}, std::pair{&Usage::link, "its link"},
+    std::pair{&Usage::lanes_link, "the part of its link that one thread may fill"}};
 
 /// Above this, queues make scans late well before the resource is full.
 inline constexpr double kComfortable = 0.7;
@@ -24,6 +33,8 @@ struct HostLoad {
   double devices = 0;
   /// By period class, the most that a lane takes besides its copies.
   std::array<double, kPeriodClasses> lanes{};
+  /// By lane, its Work::paced_bits.
+  std::map<std::uint32_t, double> paced_bits;
 
   /// Adds that work of the controller on this host, times `sign`.
   void add(const Plant& plant, std::uint32_t host, const Controller& controller, const Work& work,

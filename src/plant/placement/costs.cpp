@@ -89,6 +89,7 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
     work.cpu += rate * kSecondsPerScan;
     for (const Flow& flow : controller.flows) work.cpu += cpu_of_flow(flow, rate);
     work.bits_out += standbys * bits_of(record_datagrams, record);
+    if (record > rate * kPayloadBytes) work.paced_bits = work.bits_out;
     work.bits_in += standbys * bits_of(rate, 0);
   } else {
     work.bits_in += bits_of(record_datagrams, record);
@@ -128,8 +129,12 @@ std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controll
 }
 
 Work work_between_hosts(const Flow& flow) {
-  return {.bits_out = bits_of(flow.out.datagrams, flow.out.bytes),
-          .bits_in = bits_of(flow.in.datagrams, flow.in.bytes)};
+  const double bits_out = bits_of(flow.out.datagrams, flow.out.bytes);
+  // Only a transfer of several datagrams fills them by more than half.
+  const bool is_paced = flow.out.bytes > flow.out.datagrams * kPayloadBytes / 2;
+  return {.bits_out = bits_out,
+          .bits_in = bits_of(flow.in.datagrams, flow.in.bytes),
+          .paced_bits = is_paced ? bits_out : 0};
 }
 
 double cpu_saved_by_multicast(const Plant& plant, const Controller& controller) {

@@ -14,6 +14,8 @@ struct Work {
   double bits_in = 0;
   /// In cores too, on threads of their own.
   double devices = 0;
+  /// Of `bits_out`, those that its lane holds to schedule::share_of_link.
+  double paced_bits = 0;
 };
 
 double scans_per_second(const Controller& controller);
