@@ -23,6 +23,8 @@ constexpr int kHttpOk = 200;
 constexpr Duration kLongestSleep = std::chrono::hours(1);
 /// With no connection by then, the other network is tried as well.
 constexpr Duration kHeadStart = std::chrono::milliseconds(30);
+/// With no answer begun by then, likewise. A network that drops only full packets does connect.
+constexpr Duration kPatienceWithAnswer = std::chrono::milliseconds(150);
 /// A kernel answers for its process, however slow that is. So this silence is a network's or a
 /// machine's.
 constexpr int kSilenceOfTheDeadMs = 1500;
@@ -120,6 +122,10 @@ class Transfer {
   }
   [[nodiscard]] bool sent() const {
     return number(CURLINFO_REQUEST_SIZE) > 0;
+  }
+
+  [[nodiscard]] bool has_begun_answer() const {
+    return !body_.empty();
   }
 
   [[nodiscard]] Duration time_to_connect() const {
@@ -262,7 +268,9 @@ class Request {
  public:
   Request(CURLM* multi, Fetch fetch) : multi_(multi), fetch_(std::move(fetch)) {
     begin(first_);
-    if (fetch_.twin) second_at_ = Instant::clock::now() + kHeadStart;
+    if (!fetch_.twin) return;
+    second_at_ = Instant::clock::now() + kHeadStart;
+    doubt_at_ = Instant::clock::now() + kPatienceWithAnswer;
   }
 
   Request(const Request&) = delete;
@@ -282,9 +290,15 @@ class Request {
 
   /// Returns when it is to be called again.
   Instant advance(Instant now) {
-    if (now < second_at_) return second_at_;
-    if (chosen_ == nullptr && ways_.at(first_).time_to_connect() == Duration()) begin(!first_);
-    return second_at_ = kNever;
+    if (now >= second_at_) {
+      second_at_ = kNever;
+      if (chosen_ == nullptr && ways_.at(first_).time_to_connect() == Duration()) begin(!first_);
+    }
+    if (now >= doubt_at_) {
+      doubt_at_ = kNever;
+      doubt_the_only_way();
+    }
+    return std::min(second_at_, doubt_at_);
   }
 
   /// Nothing if the other way may still succeed.
@@ -294,8 +308,10 @@ class Request {
     const bool by_twin = way.key();
     Fetched ended = way.mapped().conclude(key, code);
     if (!fetch_.twin) return ended;
-    if (chosen_ == &way.mapped()) {
-      const bool has_worked = code == CURLE_OK || code == CURLE_WRITE_ERROR;
+    const bool has_worked = code == CURLE_OK || code == CURLE_WRITE_ERROR;
+    // The first way may yet be answered, and its failure is the one that counts.
+    if (by_twin == repeated_by_twin_ && !has_worked) return std::nullopt;
+    if (chosen_ == &way.mapped() || by_twin == repeated_by_twin_) {
       twin_goes_first = by_twin == has_worked;
       return ended;
     }
@@ -310,6 +326,18 @@ class Request {
   }
 
  private:
+  void doubt_the_only_way() {
+    if (ways_.size() != 1) return;
+    const auto& [by_twin, way] = *ways_.begin();
+    // A handshake has full packets too.
+    if (chosen_ == nullptr) return begin(!by_twin);
+    const bool may_repeat =
+        fetch_.may_repeat || (fetch_.method == "GET" && !fetch_.at_most_once && !fetch_.on_data);
+    if (!may_repeat || way.has_begun_answer()) return;
+    repeated_by_twin_ = !by_twin;
+    ways_.try_emplace(!by_twin, multi_, fetch_, !by_twin, repeat_);
+  }
+
   void begin(bool by_twin) {
     ways_.try_emplace(by_twin, multi_, fetch_, by_twin, chosen_);
     ++begun_;
@@ -320,7 +348,11 @@ class Request {
   const bool first_ = fetch_.twin && twin_goes_first;
   int begun_ = 0;
   Instant second_at_ = kNever;
+  Instant doubt_at_ = kNever;
   const Transfer* chosen_ = nullptr;
+  /// The way by which the request is sent a second time, if it is, and that once it has connected.
+  std::optional<bool> repeated_by_twin_;
+  const Transfer* repeat_ = nullptr;
   /// By whether it goes to the twin.
   std::map<bool, Transfer> ways_;
   std::optional<Fetched> failure_;

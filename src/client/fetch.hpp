@@ -47,6 +47,8 @@ struct Fetch {
   std::filesystem::path key;
   /// It fails, and is not sent again, if a connection that was kept turns out to be closed.
   bool at_most_once = false;
+  /// Like a GET, it may reach the server twice.
+  bool may_repeat = false;
   /// A connection that it opens ends with a reset. After an orderly end, the kernel would go on
   /// sending a request that was given up.
   bool resets = false;
@@ -58,8 +60,9 @@ struct Fetch {
   bool needs_http_1 = false;
   /// Fails without opening a socket.
   bool nowhere = false;
-  /// The same server in another network. The request goes by whichever connects first, and never by
-  /// both. It fails soon if that network then dies.
+  /// The same server in another network. The request goes by whichever connects first, and fails
+  /// soon if that network then dies. It goes by both only if it is a plain GET or `may_repeat`, and
+  /// its answer is slow to begin.
   std::optional<Address> twin;
 };
 

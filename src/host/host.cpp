@@ -242,6 +242,7 @@ struct Host::Parts {
   std::optional<net::NeighbourKeeper> neighbour_keeper;
   std::optional<PathWatch> path_watch;
   std::atomic<std::size_t> hosts_in_plant = 0;
+  std::atomic<bool> tests_full_packets = false;
   std::atomic<bool> has_old_networks = false;
   os::Shortfalls shortfalls;
   std::vector<std::string> retained_losses;
@@ -396,7 +397,8 @@ void Host::Parts::watch_network(Address own) {
              (!peer.is_host() && one_port_segments.has(peer.address.ip));
     });
     const std::shared_lock lock(mutex);
-    return PathWatch::Brief{std::move(in_both), keys.own.couplers, hosts_in_plant};
+    return PathWatch::Brief{std::move(in_both), keys.own.couplers, hosts_in_plant,
+                            tests_full_packets};
   });
 }
 
@@ -409,6 +411,7 @@ void Host::Parts::follow_networks(const plant::Plant& plant) {
   one_port.assign(machines);
   one_port_segments.assign(plant.one_port);
   hosts_in_plant = plant.hosts.size();
+  tests_full_packets = plant.level >= Level::k0_9;
   has_old_networks = plant.networks != networks;
 }
 

@@ -1,5 +1,5 @@
 // By this, a host tests its path to another's lane on one network. The lane's transport returns it
-// on the same network. It is no sealed datagram, and shorter than any, since nothing but an alarm
+// on the same network. It is no sealed datagram, and cannot pass for one. Nothing but an alarm
 // depends on it. Only the machines on its path learn its random number.
 #pragma once
 
@@ -15,15 +15,18 @@ struct PathProbe {
   std::uint32_t kind = kQuestion;
   std::uint32_t number = 0;
 
-  [[nodiscard]] wire::Datagram to(Address destination) const {
-    wire::Datagram datagram{destination, sizeof(PathProbe)};
+  /// One that `is_long` is as long as any datagram, and so finds a port with too small an MTU.
+  /// Release 0.8.0 takes only short ones.
+  [[nodiscard]] wire::Datagram to(Address destination, bool is_long = false) const {
+    wire::Datagram datagram{destination, is_long ? wire::kMaxDatagramBytes : sizeof(PathProbe)};
     wire::Writer{datagram.buffer}(kind, number);
     return datagram;
   }
 
   /// The number, if it is a probe of that kind.
   static std::optional<std::uint32_t> read(std::uint32_t kind, ByteView datagram) {
-    if (datagram.size() != sizeof(PathProbe)) return std::nullopt;
+    if (datagram.size() != sizeof(PathProbe) && datagram.size() != wire::kMaxDatagramBytes)
+      return std::nullopt;
     PathProbe probe;
     wire::Reader{datagram}(probe.kind, probe.number);
     return probe.kind == kind ? std::optional(probe.number) : std::nullopt;

@@ -151,6 +151,7 @@ std::string EtcdGateway::ask_members(std::string_view call, const std::string& r
       const std::size_t member = (first + asked++) % members_.size();
       client::Fetch fetch = fetch_of(members_[member] + path, request, keys_folder_);
       fetch.twin = twin_of(members_[member], networks_);
+      fetch.may_repeat = true;
       fetcher.start(member, std::move(fetch));
       ask_at = now + kHedgeDelay;
     }

@@ -87,7 +87,7 @@ void PathWatch::run_round(const std::stop_token& stop) {
     const std::uint64_t posts =
         asked.listens ? std::exchange(listeners_with(peer), 0) : bit(peer.post);
     for (const std::size_t network : {0, 1}) {
-      probe(asked, network);
+      probe(asked, network, brief.tests_full_packets);
       if (!peer.group || posts == 0) continue;
       send(asked, asked.listens ? *peer.group : peer.address, network,
            wire::Hail{posts, asked.listens ? number_ : ~number_, sockets_[network].address()});
@@ -135,11 +135,11 @@ void PathWatch::choose(const Brief& brief) {
   }
 }
 
-void PathWatch::probe(const Asked& asked, std::size_t network) {
+void PathWatch::probe(const Asked& asked, std::size_t network, bool is_long) {
   net::UdpSocket& socket = sockets_[network];
   const Peer& peer = asked.peer;
   if (peer.is_host())
-    return socket.send(std::array{net::PathProbe{.number = number_}.to(peer.address)});
+    return socket.send(std::array{net::PathProbe{.number = number_}.to(peer.address, is_long)});
   send(asked, peer.address, network,
        wire::Frame{.scan = {.cycle = replica::Reach::kCycle}, .primary = socket.address()});
 }

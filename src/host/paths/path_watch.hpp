@@ -22,6 +22,8 @@ class PathWatch {
     /// From which the controllers' keys are derived.
     Key coupler_key{};
     std::size_t hosts_in_plant = 0;
+    /// Every host answers a long net::PathProbe.
+    bool tests_full_packets = false;
   };
 
   /// `brief` is called on the watch's thread, for each round. Throws std::system_error.
@@ -51,7 +53,7 @@ class PathWatch {
   void open_sockets();
   void run_round(const std::stop_token& stop);
   void choose(const Brief& brief);
-  void probe(const Asked& asked, std::size_t network);
+  void probe(const Asked& asked, std::size_t network, bool is_long);
   void send(const Asked& asked, Address to, std::size_t network, const auto& message);
   void listen();
   void hear(const net::Received& datagram, std::size_t network);
