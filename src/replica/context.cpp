@@ -180,6 +180,7 @@ bool Context::follow(const Edition& edition, std::uint32_t former_period_us) {
 
 void Context::put_in_force() {
   const Settings& settings = settings_ ? *settings_ : first_settings_;
+  audience_.retime(spec.period, settings.period);
   spec.period = settings.period;
   spec.stop_on_standby_loss = settings.stop_on_standby_loss;
   // The edition may be older than some of the couplers.

@@ -147,7 +147,9 @@ bool Seat::receive(const wire::Parcel& parcel, bool from_field, Instant arrived)
          (!from_field && parcel.kind == wire::Kind::want &&
           pass_to_exchange<wire::Want>(parcel.body, arrived)) ||
          (!from_field && parcel.kind == wire::Kind::values &&
-          pass_to_exchange<wire::Values>(parcel.body, arrived));
+          pass_to_exchange<wire::Values>(parcel.body, arrived)) ||
+         (!from_field && parcel.kind == wire::Kind::whereabouts &&
+          pass_to_exchange<wire::Whereabouts>(parcel.body, arrived));
 }
 
 void Seat::give_way_to(Epoch epoch) {

@@ -53,6 +53,9 @@ struct KeptPieces {
   /// Of their digests. A receiver that no longer has them all passes the transfer over.
   Digest sum;
 
+  /// A sum with no pieces is that of the whole bundle. The transfer then has only what has changed
+  /// since Want::held_cycle, and the receiver checks the result.
+  [[nodiscard]] bool is_check_of_result() const { return pieces == 0 && sum != Digest(); }
   bool operator==(const KeptPieces&) const = default;
   static void fields(auto& m, auto& io) { io(m.pieces, m.sum); }
 };
@@ -90,11 +93,14 @@ struct Want {
   ByteView list;
   /// With the list of a large bundle: what it holds, from whichever stream.
   Pieces held;
+  /// With `held`: the sender's cycle that this is from, or 0 if it does not know.
+  Cycle held_cycle = 0;
 
   static void fields(auto& m, auto& io) {
     io(m.receiver, m.epoch, m.ticket, m.lane, m.asked, m.quiet, m.urgency, m.relay, m.stream,
        m.version, m.missing, m.list);
     io.trailer(m.held);
+    io.trailer(m.held_cycle);
   }
 };
 
@@ -154,11 +160,31 @@ struct Values {
   /// Only where `from` is 0.
   KeptPieces kept;
 
+  /// It has no values. It follows a long message that a receiver has asked for in vain, and shows
+  /// it that the sender is alive.
+  [[nodiscard]] bool is_only_a_sign() const { return fragments == 0; }
+
   static void fields(auto& m, auto& io) {
     io(m.sender, m.senders_seat, m.relayed, m.ticket, m.stream, m.from, m.version, m.origin,
        m.fragment, m.fragments, m.blocks);
     io.optional(m.onward);
     io.trailer(m.kept);
+  }
+};
+
+/// Between two seats of a receiver: where this one's host believes a sender's seats to be. A host
+/// that has missed a revision is wrong about that, so a primary that asks in vain compares notes.
+struct Whereabouts {
+  static constexpr Kind kKind = Kind::whereabouts;
+  SeatIndex seat = 0;
+  std::uint32_t sender = 0;
+  /// A question is answered only by a seat that believes otherwise.
+  bool is_answer = false;
+  std::array<Address, kMaxSeats> lanes{};
+
+  static void fields(auto& m, auto& io) {
+    io(m.seat, m.sender, m.is_answer);
+    for (auto& lane : m.lanes) io(lane);
   }
 };
 

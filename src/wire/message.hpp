@@ -29,7 +29,8 @@ enum class Kind : std::uint8_t {
   device_word,
   saved,
   kept,
-  last = kept,
+  whereabouts,
+  last = whereabouts,
 
   // Of these, only a hail passes between hosts. It then asks a seat to test its multicast.
   shared_frame = 64,

@@ -175,6 +175,29 @@ TEST(Links, CostAFewBytesWhileALargeValueStaysAndNoMoreForADeadReceiver) {
   EXPECT_LT(link_bytes(plant, 500), 10);
 }
 
+TEST(Links, AreValidWithinThreePeriodsOfTheNetworksReturn) {
+  Duration longest{};
+  for (int step = 0; step < 5; ++step) {
+    const Shape shape{
+        .hosts = 2, .controllers = 2, .period = 20ms, .clients = 0, .linking = Linking::flagged};
+    sim::Setup setup = small_plant(shape, 1);
+    for (const std::uint32_t each : {0, 1}) {
+      setup.plant.controllers[each].seats = {each};
+      setup.plant.controllers[each].standbys = 0;
+    }
+    Scenario plant(shape, std::move(setup));
+    World& world = plant.world;
+    plant.judged = false;
+    const Duration outage = 8s + 50ms * step;
+    world.cut(world.between_hosts(0, 1), outage);
+    world.run_for(outage);
+    const Duration back = world.now();
+    ASSERT_TRUE(world.run_until([&] { return world.status(1).silent_feeds == 0; }, 2s));
+    longest = std::max(longest, world.now() - back);
+  }
+  EXPECT_LE(longest, 60ms);
+}
+
 TEST(Links, CarryWhatTheModelOfCostsExpects) {
   for (const std::uint32_t words : {0, 1000}) {
     Scenario plant(linked([](Shape& each) {

@@ -80,30 +80,6 @@ TEST(Status, AProtectedLineOutlivesADeathTenPeriodsAfterItsFieldsRestart) {
   EXPECT_TRUE(keeps_its_word(plant, 0));
 }
 
-// receiver-returns-late.md
-TEST(KnownBugLinks, AreValidWithinThreePeriodsOfTheNetworksReturn) {
-  Duration longest{};
-  for (int step = 0; step < 5; ++step) {
-    const Shape shape{
-        .hosts = 2, .controllers = 2, .period = 20ms, .clients = 0, .linking = Linking::flagged};
-    sim::Setup setup = small_plant(shape, 1);
-    for (const std::uint32_t each : {0, 1}) {
-      setup.plant.controllers[each].seats = {each};
-      setup.plant.controllers[each].standbys = 0;
-    }
-    Scenario plant(shape, std::move(setup));
-    World& world = plant.world;
-    plant.judged = false;
-    const Duration outage = 8s + 50ms * step;
-    world.cut(world.between_hosts(0, 1), outage);
-    world.run_for(outage);
-    const Duration back = world.now();
-    ASSERT_TRUE(world.run_until([&] { return world.status(1).silent_feeds == 0; }, 2s));
-    longest = std::max(longest, world.now() - back);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest, 60ms), "longest");
-}
-
 TEST(KnownBugRacks, AFullDiskBringsNoOnlyStandbyIntoThePrimarysRack) {
   Scenario plant({.hosts = 4, .period = 20ms, .clients = 0});
   for (const std::uint32_t host : {1, 2}) plant.host(host).disk().fill();

@@ -112,6 +112,97 @@ TEST(NewPeriod, AppliesInOneScanAndCanBeUndone) {
   }
 }
 
+/// What a plant does that has long had its settings, in numbers that do not depend on its phases.
+struct Habits {
+  /// By kind, in 20 s.
+  std::map<wire::Kind, double> messages;
+  /// In periods: the longest gap in a takeover, and the time until outputs are safe with no host.
+  double takeover = 0;
+  double trip = 0;
+  bool runs_alone = false;
+};
+
+Habits habits_of(Scenario& plant, Duration period) {
+  World& world = plant.world;
+  Habits habits;
+  const auto messages = std::make_shared<std::map<wire::Kind, double>>();
+  world.network().watch(
+      [messages](const Packet& packet) {
+        for (const wire::Parcel& parcel : parcels_of(packet.datagram)) ++(*messages)[parcel.kind];
+      },
+      world.now() + 20s);
+  world.run_for(20s);
+  habits.messages = *messages;
+  plant.judged = false;
+  plant.machine().take_longest_gap();
+  plant.host(0).crash();
+  world.run_for(1s + 30 * period);
+  habits.takeover = to_ms(plant.machine().take_longest_gap()) / to_ms(period);
+  for (const std::uint32_t host : {2, 3}) {
+    plant.host(host).crash();
+    world.run_for(2s + 30 * period);
+  }
+  habits.runs_alone = plant.machine().driven();
+  plant.host(1).crash();
+  for (; !plant.machine().safe() && habits.trip < 20; habits.trip += 0.25)
+    world.run_for(period / 4);
+  return habits;
+}
+
+TEST(NewSettings, APlantThatWasChangedToThemBehavesAsOneThatBeganWithThem) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Random random(seed);
+    const auto draw = [&](std::initializer_list<Duration> periods) {
+      Shape shape = shape_with(2);
+      shape.period = one_of(random, periods);
+      shape.stop_on_standby_loss = random.chance(0.5);
+      return shape;
+    };
+    Shape before = draw({4ms, 10ms, 25ms});
+    Shape after = draw({100ms, 400ms, 2s});
+    if (seed % 2 == 0) std::swap(before, after);
+    SCOPED_TRACE(fmt::format("{} to {}", to_ms(before.period), to_ms(after.period)));
+    const Duration settling = 2s + 4 * std::max(before.period, after.period);
+
+    const auto settings = settings_at(small_plant(before, seed).plant.controllers[0], after.period);
+    settings->stop_on_standby_loss = after.stop_on_standby_loss;
+    Retimed changed(before, with_settings(small_plant(before, seed), settings));
+    changed.world.run_until([&] { return changed.world.all_at_home(); }, 200s);
+    changed.change.tell_hosts();
+    changed.change.ask();
+    ASSERT_TRUE(changed.world.run_until([&] { return changed.change.is_made(); }, 10s) ||
+                changed.change.finish());
+    changed.world.run_for(settling);
+    Habits got = habits_of(changed, after.period);
+
+    Scenario born(after, seed);
+    born.world.run_until([&] { return born.world.all_at_home(); }, 200s);
+    born.world.run_for(settling);
+    const Habits wanted = habits_of(born, after.period);
+
+    for (const auto& [kind, count] : wanted.messages)
+      EXPECT_NEAR(got.messages[kind], count, 6 + count / 4) << "kind " << static_cast<int>(kind);
+    EXPECT_NEAR(got.takeover, wanted.takeover, 0.5);
+    EXPECT_NEAR(got.trip, wanted.trip, 1);
+    EXPECT_EQ(got.runs_alone, wanted.runs_alone);
+  }
+}
+
+TEST(NewPeriod, StockDevicesWaitForNoFormerOneAtALaterStart) {
+  constexpr Duration kLong = 1s;
+  stock::Line line(with_period(stock::setup_of(1, kFirst, {}), kLong), [](World&) {});
+  Change change(line.world);
+  for (int turn = 0; turn < 2; ++turn) {
+    ASSERT_TRUE(change.make());
+    line.world.run_for(5 * kLong);
+    change.turn_back();
+  }
+  ASSERT_TRUE(line.world.stop_cleanly());
+  line.world.run_for(kLong);
+  line.world.start_hosts();
+  EXPECT_TRUE(line.world.run_until([&] { return line.is_on(stock::kValve); }, kLong));
+}
+
 TEST(NewPeriod, AShorterOneHidesNoOldDisksFromAResume) {
   Retimed plant(1ms);
   World& world = plant.world;

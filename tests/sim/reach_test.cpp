@@ -26,6 +26,35 @@ TEST(Reach, AStandbyWithoutItIsReplacedForAsLongAsItLacksIt) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 5s));
 }
 
+TEST(Reach, AStandbyWithoutItLeavesTheOutputsFlagged) {
+  Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});
+  cut_from_field(plant, 1);
+  EXPECT_GT(plant.world.auditor().flagged_outputs(), 100U);
+}
+
+TEST(Reach, ALineThatMustHaveAStandbyWaitsWhileThatLacksIt) {
+  Scenario plant({.hosts = 2, .period = 10ms, .clients = 0, .stop_on_standby_loss = true});
+  plant.world.excuse_deadlines();
+  cut_from_field(plant, 1, 12s);
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.status(0).halts.standby);
+  plant.host(1).crash();
+  plant.world.run_for(1s);
+  plant.host(1).start();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.healthy(0); }, 5s));
+}
+
+TEST(Reach, ALineThatMustHaveAStandbyRunsOnIfAnotherHostHasIt) {
+  for (const Duration period : {2ms, 10ms, 100ms, 500ms}) {
+    Scenario plant({.period = period, .clients = 0, .stop_on_standby_loss = true});
+    plant.world.cut(plant.world.between_host_and_field(1), 1h);
+    const auto waits = [&] { return plant.world.status(0).halts.standby; };
+    EXPECT_FALSE(plant.world.run_until(waits, 7s + 30 * period)) << to_ms(period);
+    EXPECT_EQ(plant.world.standby(0), 2U);
+  }
+}
+
 /// Cuts host 1 from the segments of the couplers from `first` on.
 void cut_from_couplers(Scenario& plant, std::uint32_t first, Duration length) {
   plant.world.cut(

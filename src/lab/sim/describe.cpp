@@ -134,6 +134,10 @@ std::string text(const wire::Values& m) {
                      m.fragment, m.fragments);
 }
 
+std::string text(const wire::Whereabouts& m) {
+  return fmt::format("whereabouts sender={}{}", m.sender, flag(m.is_answer, " answer"));
+}
+
 template <typename Message, typename... Others>
 std::string text_of(const wire::Parcel& parcel) {
   if (parcel.kind == Message::kKind) {
@@ -173,7 +177,7 @@ std::string describe(const wire::Datagram& datagram) {
     result += fmt::format(
         "[#{} {}]", parcel.controller,
         text_of<Saved, Kept, SharedFrame, SharedClaim, Hail, Here, Frame, Answer, Claim, Vote, Sync,
-                Ack, Dismiss, Dismissed, Survey, Report, Word, Want, Values>(parcel));
+                Ack, Dismiss, Dismissed, Survey, Report, Word, Want, Values, Whereabouts>(parcel));
   }
   return result;
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr std::int64_t kLeastTicksPerGain = 50;
 /// Between two scans. Each scan brings a try of its own.
 constexpr std::uint32_t kMostRetries = 2;
+/// A datagram with no more blocks passes any port.
+constexpr std::size_t kShortBlocksBytes = 400;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ std::optional<Delivery> Delivery::of(const wire::Want& want, Context& context) {
   delivery.stream_ = context.services.draw();
   delivery.bundle_.resize(size);
   delivery.changed_in_.resize(wire::blocks_in(size), 1);
+  delivery.changed_at_.resize(wire::blocks_in(size));
   delivery.blocks_.reserve(wire::blocks_in(size));
   return delivery;
 }
@@ -57,11 +60,14 @@ void Delivery::on_want(const wire::Want& want, Instant arrived) {
   if (want.list.empty() || (want.relay != wire::kNoSeat && went_unheard)) relay_ = want.relay;
   // A seat of 0.7.0 that passed values on would drop the note of what is kept.
   const bool holds_other = !want.list.empty() && context_->level() >= Level::k0_8 &&
-                           std::exchange(held_, want.held) != want.held;
+                           (held_ != want.held || held_cycle_ != want.held_cycle);
+  if (holds_other) std::tie(held_, held_cycle_) = std::tie(want.held, want.held_cycle);
   if (version_ == 0) return;
 
   const std::uint64_t had = want.stream == stream_ ? std::min(want.version, version_) : 0;
   if (std::exchange(from_, had) != had || (had == 0 && holds_other)) {
+    // The receiver must not mix the fragments of two choices of blocks.
+    if (had == 0 && kept_.is_check_of_result()) ++version_;
     begin_transfer();
     if (from_ == version_) unsent_.reset();
   } else if (awaits_receiver() && !want.missing.empty()) {
@@ -72,6 +78,7 @@ void Delivery::on_want(const wire::Want& want, Instant arrived) {
     retries_ = 0;
   }
   if (want.urgency != wire::Urgency::routine) unsent_.set(fragments_ - 1);
+  if (want.urgency == wire::Urgency::unanswered) owes_sign_ = context_->level() >= Level::k0_9;
 }
 
 void Delivery::offer(const Image& image, ByteView rehearsed, bool captured,
@@ -86,7 +93,9 @@ void Delivery::offer(const Image& image, ByteView rehearsed, bool captured,
   }
   const bool follows_last = captured && same_term && origin.scan.cycle == origin_.scan.cycle + 1 &&
                             std::max(origin.halt, origin_.halt) < wire::Origin::kRehearsed;
+  origin_.scan = origin.scan;
   const bool changed = refresh(image, rehearsed, follows_last);
+  if (!same_term && changed_at_.size() > wire::kBlocksPerFragment) date_blocks(image);
   const std::uint64_t halt = origin.halt | (differs_ ? wire::Origin::kDiffers : 0);
   const bool is_news =
       changed || !same_term || halt != origin_.halt || origin.period_us != origin_.period_us;
@@ -109,9 +118,9 @@ bool Delivery::refresh(const Image& image, ByteView rehearsed, bool follows_last
   const st::Links* links = context_->program_of(image.ledger()).links();
   stirred_ = version_ == 0;
   for (const Item& item : items_) {
-    const st::Outlet* outlet = links != nullptr ? links->find_outlet(item.key) : nullptr;
+    const st::Outlet* outlet = outlet_of(item, links);
     wire::Supply supply = wire::Supply::none;
-    if (outlet != nullptr && outlet->end.region.size == item.region.size)
+    if (outlet != nullptr)
       supply = outlet->is_unsent(variables) ? wire::Supply::unsent : wire::Supply::value;
     put(item.region.offset - 1, {reinterpret_cast<const std::uint8_t*>(&supply), 1});
     if (supply == wire::Supply::none) continue;
@@ -136,12 +145,33 @@ bool Delivery::refresh(const Image& image, ByteView rehearsed, bool follows_last
   return stirred_;
 }
 
+const st::Outlet* Delivery::outlet_of(const Item& item, const st::Links* links) {
+  const st::Outlet* outlet = links != nullptr ? links->find_outlet(item.key) : nullptr;
+  return outlet != nullptr && outlet->end.region.size == item.region.size ? outlet : nullptr;
+}
+
+void Delivery::date_blocks(const Image& image) {
+  std::ranges::fill(changed_at_, 0);
+  const st::Links* links = context_->program_of(image.ledger()).links();
+  for (const Item& item : items_) {
+    const st::Outlet* outlet = outlet_of(item, links);
+    for (std::uint32_t at = item.region.offset; outlet != nullptr && at < item.region.end();) {
+      const std::size_t block = at / wire::kBlockBytes;
+      const auto end = std::min<std::uint32_t>((block + 1) * wire::kBlockBytes, item.region.end());
+      const Region part{outlet->end.region.offset + at - item.region.offset, end - at};
+      changed_at_[block] = std::max(changed_at_[block], image.last_change(part));
+      at = end;
+    }
+  }
+}
+
 void Delivery::put(std::uint32_t offset, ByteView bytes) {
   while (!bytes.empty()) {
     const std::size_t size = std::min(bytes.size(), wire::kBlockBytes - offset % wire::kBlockBytes);
     if (std::memcmp(&bundle_[offset], bytes.data(), size) != 0) {
       std::memcpy(&bundle_[offset], bytes.data(), size);
       changed_in_[offset / wire::kBlockBytes] = version_ + 1;
+      changed_at_[offset / wire::kBlockBytes] = origin_.scan.cycle;
       stirred_ = true;
     }
     offset += size;
@@ -151,16 +181,37 @@ void Delivery::put(std::uint32_t offset, ByteView bytes) {
 
 void Delivery::begin_transfer() {
   blocks_.clear();
-  kept_ = from_ == 0 ? shared_pieces(bundle_, held_) : wire::KeptPieces();
+  kept_ = {};
   for (std::size_t block = 0; block < changed_in_.size(); ++block) {
-    if (changed_in_[block] > from_ && !has_bit(kept_.pieces, piece_of(block, bundle_)))
-      blocks_.push_back(block);
+    if (changed_in_[block] > from_) blocks_.push_back(block);
   }
+  if (from_ == 0 && held_ != wire::Pieces()) leave_out_what_is_held();
   fragments_ = (std::max<std::size_t>(blocks_.size(), 1) - 1) / wire::kBlocksPerFragment + 1;
   unsent_.reset();
   for (std::size_t fragment = 0; fragment < fragments_; ++fragment) unsent_.set(fragment);
   retry_at_ = kNever;
   retries_ = 0;
+}
+
+void Delivery::leave_out_what_is_held() {
+  wire::Pieces own;
+  digest_pieces(bundle_, kAllPieces, own);
+  kept_ = shared_pieces(own, held_);
+  const auto is_kept = [&](std::size_t at) { return has_bit(kept_.pieces, piece_of(at, bundle_)); };
+  const auto is_unchanged = [&](std::size_t at) { return changed_at_[at] <= held_cycle_; };
+  // Digests show what is the same after any history, and cycles show it block by block. A piece
+  // that differs must have changed, though, or the cycles are those of another program or run.
+  std::uint16_t explained = kept_.pieces;
+  for (const std::size_t block : blocks_) {
+    if (!is_unchanged(block)) explained |= bit(piece_of(block, bundle_));
+  }
+  if (held_cycle_ != 0 && explained == kAllPieces &&
+      std::ranges::count_if(blocks_, is_unchanged) > std::ranges::count_if(blocks_, is_kept)) {
+    kept_ = {.sum = keep(own, kAllPieces).sum};
+    std::erase_if(blocks_, is_unchanged);
+  } else {
+    std::erase_if(blocks_, is_kept);
+  }
 }
 
 void Delivery::poll(Instant now) {
@@ -190,6 +241,14 @@ Instant Delivery::deadline() const {
   return fragments_ > 1 ? context_->services.record_pacer.ready_at(true) : Instant::min();
 }
 
+void Delivery::send_sign() {
+  // In a datagram of its own.
+  Outbox& outbox = context_->services.outbox;
+  outbox.flush();
+  outbox.post(channel_, receiver_, wire::Values{.sender = context_->spec.id, .ticket = ticket_});
+  outbox.flush();
+}
+
 void Delivery::send(std::size_t fragment) {
   std::array<std::uint8_t, wire::kMostBlocksBytes> buffer;
   wire::Writer blocks(buffer);
@@ -212,6 +271,9 @@ void Delivery::send(std::size_t fragment) {
   values.origin.began += clock_lead_;
   values.origin.pack();
   context_->services.outbox.post(channel_, receiver_, values);
+  const bool is_last = fragment + 1 == fragments_;
+  if (is_last && std::exchange(owes_sign_, false) && values.blocks.size() > kShortBlocksBytes)
+    send_sign();
   if (relay_ == wire::kNoSeat) return;
   values.onward = {receiver_, lane_};
   context_->to_seat(relay_, values);

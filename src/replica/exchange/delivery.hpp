@@ -46,8 +46,15 @@ class Delivery {
   /// compared.
   bool refresh(const Image& image, ByteView rehearsed, bool follows_last);
   void put(std::uint32_t offset, ByteView bytes);
+  /// The sender's variable for that item, or null if its program has none.
+  [[nodiscard]] static const st::Outlet* outlet_of(const Item& item, const st::Links* links);
+  /// Takes `changed_at_` from the image, which knows of the scans that other primaries made.
+  void date_blocks(const Image& image);
   void begin_transfer();
+  /// For a stream's first transfer: leaves out what the receiver holds from an earlier stream.
+  void leave_out_what_is_held();
   void send(std::size_t fragment);
+  void send_sign();
   [[nodiscard]] bool awaits_receiver() const { return fragments_ > 1 && from_ != version_; }
 
   Context* context_;
@@ -72,6 +79,8 @@ class Delivery {
   std::uint64_t version_ = 0;
   /// For each block, the version that last changed it.
   std::vector<std::uint64_t> changed_in_;
+  /// For each block, a cycle after which it has not changed.
+  std::vector<Cycle> changed_at_;
   /// `refresh` has changed a block.
   bool stirred_ = false;
   /// The bundle is from a rehearsal, and has a value that the variables do not.
@@ -84,12 +93,15 @@ class Delivery {
   std::vector<std::uint16_t> blocks_;
   /// What it held when it last asked, and which of that a stream's first transfer leaves out.
   wire::Pieces held_;
+  Cycle held_cycle_ = 0;
   wire::KeptPieces kept_;
   std::size_t fragments_ = 0;
   std::bitset<wire::kMostLinkFragments> unsent_;
   Instant sent_at_ = Instant::min();
   Instant retry_at_ = kNever;
   std::uint32_t retries_ = 0;
+  /// The receiver has asked in vain. See wire::Values::is_only_a_sign.
+  bool owes_sign_ = false;
 };
 
 }  // namespace vplc::replica

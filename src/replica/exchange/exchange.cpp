@@ -70,6 +70,18 @@ bool Exchange::on(const wire::Values& values, const Copy* copy, bool is_primary,
   return true;
 }
 
+bool Exchange::on(const wire::Whereabouts& theirs, const Copy* /*copy*/, bool is_primary,
+                  Instant /*arrived*/) {
+  if (theirs.is_answer) {
+    if (is_primary) inflow_.on_whereabouts(theirs);
+  } else if (context_.spec.senders.contains(theirs.sender)) {
+    wire::Whereabouts own = whereabouts_of(context_, theirs.sender);
+    own.is_answer = true;
+    if (own.lanes != theirs.lanes) context_.to_seat(theirs.seat, own);
+  }
+  return true;
+}
+
 void Exchange::take(Image& image, ScanInput& input) {
   newest_ = {.scan = input.scan, .began = input.began};
   released_ = false;

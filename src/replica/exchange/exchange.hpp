@@ -20,6 +20,7 @@ class Exchange {
   /// `copy` is the seat's, and may be null. False if the message is malformed.
   bool on(const wire::Want& want, const Copy* copy, bool is_primary, Instant arrived);
   bool on(const wire::Values& values, const Copy* copy, bool is_primary, Instant arrived);
+  bool on(const wire::Whereabouts& theirs, const Copy* copy, bool is_primary, Instant arrived);
   void find_senders() { inflow_.find_senders(); }
 
   // The rest is for a primary.
@@ -43,6 +44,9 @@ class Exchange {
   void poll(const Copy& copy, Instant now);
   [[nodiscard]] Instant deadline(const Copy& copy) const;
   [[nodiscard]] std::uint64_t silent_feeds() const { return inflow_.silent_feeds(); }
+  /// This host gets only the short datagrams of some link, so another should be the primary.
+  [[nodiscard]] bool is_starved() const { return inflow_.is_starved(); }
+  [[nodiscard]] bool needs_full_packets() const { return inflow_.needs_full_packets(); }
 
  private:
   /// This copy computed the scan that it holds, and has done nothing else to its image since.

@@ -41,16 +41,26 @@ bool gains_a_vital_link(const st::Feed* old, const st::Feed& feed) {
   });
 }
 
-/// Whether a scan that has that `note` would find all of the feed's vital links valid.
-bool serves(const Intake& intake, const st::Feed& feed, const FeedNote& note, Instant now) {
+bool keeps_a_valid_link(const st::Feed& old, const st::Feed& feed, ByteView variables) {
+  return std::ranges::any_of(old.inlets, [&](const st::Inlet& own) {
+    return static_cast<InletState>(variables[own.state_at]) == InletState::current &&
+           std::ranges::count(feed.inlets, own.key, &st::Inlet::key) > 0;
+  });
+}
+
+/// Whether a scan that has that `note` would find the bundle fresh, with all of its vital links.
+bool serves(const Intake& intake, const st::Feed& feed, FeedNote note, const Context& context,
+            Instant now) {
   const wire::Origin& origin = intake.origin();
   if (!origin.scan || origin.halt != 0 || !may_succeed(origin, note.scan, note.run_began, note.age))
     return false;
+  note.period_us = origin.period_us;
   std::size_t offset = 0;
   return std::ranges::all_of(feed.inlets, [&](const st::Inlet& inlet) {
     const bool is_there = intake.bundle()[offset] != 0;
     offset += 1 + inlet.end.region.size;
-    return !inlet.vital || (is_there && now - origin.began <= inlet.watchdog);
+    return (is_there || !inlet.vital) &&
+           now - origin.began <= note.watchdog(inlet, feed, context.pace());
   });
 }
 
@@ -63,21 +73,31 @@ auto fitting(std::vector<Intake>& intakes, const st::Feed& feed) {
 bool Inflow::prepare(const Image& image, const Edition& next, Instant now) {
   if (std::exchange(coming_edition_, next.id) != next.id) coming_.clear();
   const std::span running = feeds_of(context_.program_of(image.ledger()));
+  const ByteView variables = image.state().subspan(kLedgerBytes);
   bool is_ready = true;
   for (const st::Feed& feed : feeds_of(*next.program)) {
     const auto found = std::ranges::find(running, feed.sender, &st::Feed::sender);
     const st::Feed* const old = found != running.end() ? &*found : nullptr;
-    if (!gains_a_vital_link(old, feed)) continue;
     auto intake = fitting(intakes_, feed);
-    if (intake == intakes_.end()) {
+    const bool is_new = intake == intakes_.end();
+    if (!gains_a_vital_link(old, feed) &&
+        !(is_new && old != nullptr && keeps_a_valid_link(*old, feed, variables)))
+      continue;
+    if (is_new) {
       intake = fitting(coming_, feed);
-      if (intake == coming_.end()) intake = coming_.emplace(intake, context_, feed);
+      if (intake == coming_.end()) intake = coming_.insert(intake, intake_for(feed, intakes_));
     }
-    const ByteView variables = image.state().subspan(kLedgerBytes);
-    is_ready &=
-        serves(*intake, feed, old != nullptr ? FeedNote::in(variables, *old) : FeedNote(), now);
+    const FeedNote note = old != nullptr ? FeedNote::in(variables, *old) : FeedNote();
+    is_ready &= serves(*intake, feed, note, context_, now);
   }
   return is_ready;
+}
+
+Intake Inflow::intake_for(const st::Feed& feed, const std::vector<Intake>& others) const {
+  Intake intake(context_, feed);
+  const auto other = std::ranges::find(others, feed.sender, &Intake::sender);
+  if (other != others.end() && intake.is_large()) intake.guess_from(*other);
+  return intake;
 }
 
 void Inflow::follow(const Edition& edition) {
@@ -92,7 +112,7 @@ void Inflow::follow(const Edition& edition) {
   std::size_t room = 0;
   for (const st::Feed& feed : feeds_) {
     const auto kept = fitting(earlier, feed);
-    intakes_.push_back(kept != earlier.end() ? std::move(*kept) : Intake(context_, feed));
+    intakes_.push_back(kept != earlier.end() ? std::move(*kept) : intake_for(feed, earlier));
     room += Patcher::room_for(sizeof(FeedNote));
     for (const st::Inlet& inlet : feed.inlets) {
       values_.emplace_back(inlet);
@@ -116,8 +136,16 @@ bool Inflow::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
   return takes(intakes_) && takes(coming_);
 }
 
+void Inflow::on_whereabouts(const wire::Whereabouts& answer) {
+  for (std::vector<Intake>* intakes : {&intakes_, &coming_}) {
+    const auto intake = std::ranges::find(*intakes, answer.sender, &Intake::sender);
+    if (intake != intakes->end()) intake->on_whereabouts(answer);
+  }
+}
+
 void Inflow::guess_bundles(const Image& image) {
-  if (image.ledger().edition != edition_) return;
+  // A standby takes no part in links, so it has not followed the deploys since it last owned them.
+  if (image.ledger().edition != edition_) follow(context_.edition_of(image.ledger()));
   std::span rest(values_);
   for (std::size_t index = 0; index < feeds_.size(); ++index) {
     const st::Feed& feed = feeds_[index];
@@ -127,7 +155,7 @@ void Inflow::guess_bundles(const Image& image) {
     if (!intake.is_large() || !note.scan ||
         may_succeed(intake.origin(), note.scan, note.run_began, note.age))
       continue;
-    intake.guess([&](ByteSpan bundle) {
+    intake.guess(note.scan.cycle, [&](ByteSpan bundle) {
       for (std::size_t at = 0; at < feed.inlets.size(); ++at) {
         bundle[0] = 1;
         values[at].read(image.state().subspan(kLedgerBytes), &bundle[1]);

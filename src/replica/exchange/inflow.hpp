@@ -14,11 +14,12 @@ class Inflow {
 
   void find_senders();
   bool on_values(const wire::Values& values, Epoch epoch, Instant arrived);
+  void on_whereabouts(const wire::Whereabouts& answer);
   void poll(const Image& image, Epoch epoch, Instant now);
   [[nodiscard]] Instant deadline(Epoch epoch) const;
 
-  /// Asks for the vital links that `next` adds to the image's edition. True once each has a value,
-  /// so that a change to it halts no scan.
+  /// Asks for the bundles of `next` that add a vital link, or replace one that is valid. True once
+  /// they have come, so that a change to it halts no scan and leaves each link valid.
   bool prepare(const Image& image, const Edition& next, Instant now);
 
   /// Call once the image has the scan's edition. See InletValue::recall.
@@ -29,6 +30,13 @@ class Inflow {
   /// Records how the scan has overwritten linked variables. No program can see that record, so a
   /// replay may apply it with the rest, before the program.
   void note_differences(Image& image, ScanInput& input);
+  /// See Intake::is_starved.
+  [[nodiscard]] bool is_starved() const {
+    return std::ranges::any_of(intakes_, &Intake::is_starved);
+  }
+  [[nodiscard]] bool needs_full_packets() const {
+    return std::ranges::any_of(intakes_, &Intake::is_large);
+  }
   /// In the last scan, a bit for each feed that had a link which was not valid.
   [[nodiscard]] std::uint64_t silent_feeds() const { return silent_feeds_; }
   /// If links halted the last scan, its wire::Origin::halt.
@@ -40,6 +48,8 @@ class Inflow {
 
  private:
   void follow(const Edition& edition);
+  /// It starts from the values that one of the `others` has of that sender.
+  [[nodiscard]] Intake intake_for(const st::Feed& feed, const std::vector<Intake>& others) const;
   /// A copy that takes over has the values that the last primary was sent, though no bundle.
   void guess_bundles(const Image& image);
   void halt_at(std::uint64_t halt) { halt_ = halt_ == 0 ? halt : std::min(halt_, halt); }

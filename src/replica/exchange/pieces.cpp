@@ -32,10 +32,7 @@ wire::KeptPieces keep(const wire::Pieces& pieces, std::uint16_t which) {
   return kept;
 }
 
-wire::KeptPieces shared_pieces(ByteView bundle, const wire::Pieces& holds) {
-  if (holds == wire::Pieces()) return {};
-  wire::Pieces own;
-  digest_pieces(bundle, kAllPieces, own);
+wire::KeptPieces shared_pieces(const wire::Pieces& own, const wire::Pieces& holds) {
   std::uint16_t which = 0;
   for (std::size_t piece = 0; piece < wire::kBundlePieces; ++piece) {
     if (own.digests[piece] == holds.digests[piece]) which |= bit(piece);

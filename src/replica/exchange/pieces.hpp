@@ -12,7 +12,7 @@ std::size_t piece_of(std::size_t block, ByteView bundle);
 void digest_pieces(ByteView bundle, std::uint16_t which, wire::Pieces& pieces);
 /// Those of `pieces` whose bits are set in `which`.
 wire::KeptPieces keep(const wire::Pieces& pieces, std::uint16_t which);
-/// The pieces of the bundle that a receiver `holds` already.
-wire::KeptPieces shared_pieces(ByteView bundle, const wire::Pieces& holds);
+/// Those of the sender's `own` that a receiver `holds` already.
+wire::KeptPieces shared_pieces(const wire::Pieces& own, const wire::Pieces& holds);
 
 }  // namespace vplc::replica

@@ -18,6 +18,10 @@ class Audience {
   [[nodiscard]] bool is_due(wire::Cycle cycle) const { return cycle - stepped_at_ >= wait_; }
   /// Call when it is due. `posts` are the segments that could share a datagram.
   Hails step(wire::Cycle cycle, std::uint64_t posts, Duration period, Random& random);
+  /// The controller changes its period. The next round must not come later for that.
+  void retime(Duration from, Duration to) {
+    if (next_ == Step::hail && to > from) wait_ = from * static_cast<std::int64_t>(wait_) / to;
+  }
   void on_here(const wire::Here& here);
   /// They count as reached again only when they answer a new round. False if it is too soon for
   /// one.

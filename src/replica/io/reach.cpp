@@ -37,7 +37,9 @@ void Reach::judge(const Context& context, const Roster& roster) {
 
 void Reach::poll(Context& context, const Roster& roster, SeatIndex primary, Instant now) {
   if (now < ask_at_) return;
-  if (!context.may_ask(1, now)) {
+  // Where no scan runs without a standby, the outputs wait for a newcomer's first test.
+  const bool is_awaited = context.spec.stop_on_standby_loss && !had_majority_ && !is_deaf();
+  if (!is_awaited && !context.may_ask(1, now)) {
     ask_at_ = now + context.services.about(kInterval);
     return;
   }

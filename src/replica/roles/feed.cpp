@@ -1,5 +1,6 @@
 #include "replica/roles/feed.hpp"
 
+#include "replica/exchange/exchange.hpp"
 #include "replica/io/reach.hpp"
 
 namespace vplc::replica {
@@ -10,6 +11,10 @@ using wire::Progress;
 
 /// Of the last 64 scans in which it could be judged. A host that stalls now and then has a few.
 constexpr int kLapsesToBeUnfit = 16;
+/// Each answer draws a repeat, so mere losses hold no fill up for so long.
+constexpr Duration kPatienceWithFragments = 500ms;
+/// It makes a Sync with no fragments as long as one with a full fragment. Nobody reads it.
+constexpr std::array<std::uint8_t, wire::kFragmentBytes> kFiller{};
 
 }  // namespace
 
@@ -46,10 +51,18 @@ bool Feed::unfit() const {
   return std::popcount(lapses_) >= kLapsesToBeUnfit;
 }
 
+bool Feed::is_starved() const {
+  return transfer_.fill && transfer_.lacks_until > transfer_.lacks_since + kPatienceWithFragments;
+}
+
 void Feed::announce(wire::Duty duty, Instant now) {
   wire::Sync sync = copy_->announcement(peer_, standing_, now);
   sync.duty = duty;
   sync.place = place_;
+  // A handover needs a probe, so none goes to a host that could not get its links.
+  const Exchange* const exchange = copy_->context.exchange;
+  if (duty == wire::Duty::probe && exchange != nullptr && exchange->needs_full_packets())
+    sync.bytes = kFiller;
   copy_->context.to_seat(peer_.seat, sync);
 }
 
@@ -183,11 +196,21 @@ bool Feed::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
   silent_since_ = std::max(silent_since_, arrived);
   if (ack.progress == Progress::partial) {
     if (ack.asked != transfer_.scan.cycle) return true;
+    // Any fragment that arrives changes this sum.
+    std::uint64_t lacks = 0;
     for (wire::Reader missing(ack.missing); missing.more();) {
       std::uint16_t index = 0;
       missing(index);
+      lacks += std::uint64_t{1} << 32 | index;
       if (index < transfer_.sent) send_fragment(index, arrived);
     }
+    if (std::exchange(transfer_.lacks, lacks) != lacks || lacks == 0 || sending()) {
+      transfer_.lacks_since = arrived;
+      transfer_.asked_again = 0;
+    } else {
+      ++transfer_.asked_again;
+    }
+    transfer_.lacks_until = arrived;
     if (transfer_.fill && transfer_.sent == transfer_.fragments) await_ack(arrived);
     return true;
   }

@@ -67,6 +67,14 @@ class Feed {
   /// It has been late again and again while its sibling was not.
   [[nodiscard]] bool unfit() const;
   [[nodiscard]] bool filling() const { return transfer_.fill; }
+  /// The copy answers, but has long got none of the fragments that it asks for. So it is with a
+  /// port that drops full packets, since a transfer's last fragment is short.
+  [[nodiscard]] bool is_starved() const;
+  /// The same for the newest record, which is too urgent for such patience: it has asked for the
+  /// same fragments three times.
+  [[nodiscard]] bool asks_in_vain() const {
+    return !transfer_.fill && !level() && transfer_.asked_again >= 2;
+  }
   [[nodiscard]] bool leaving() const { return leaving_; }
   /// Since when it has said that it cannot reach the couplers, or kNever.
   [[nodiscard]] Instant lacks_reach_since() const { return lacks_reach_since_; }
@@ -100,6 +108,11 @@ class Feed {
     Instant began;
     std::uint16_t fragments = 0;
     std::uint16_t sent = 0;
+    /// What the copy last said that it lacks, since when it has said so, and when it last did.
+    std::uint64_t lacks = 0;
+    Instant lacks_since;
+    Instant lacks_until;
+    std::uint32_t asked_again = 0;
   };
 
   [[nodiscard]] Duration prompt_time() const {

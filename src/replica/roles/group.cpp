@@ -209,12 +209,13 @@ bool Group::on_ack(const wire::Ack& ack, Instant arrived) {
   const bool was_confirmed = feed.confirmed();
   const bool is_new_life = feed.peer().life == 0;
   // There is one buffer for fills. A standby takes it from a learner, and anybody from a copy that
-  // is silent.
+  // is silent or starved.
   const auto is_other_fill = [&](const auto& other) {
     return other && &*other != &feed && other->filling();
   };
   auto* const other_fill = std::ranges::find_if(feeds_, is_other_fill);
   const bool may_fill = other_fill == feeds_.end() || (feed.paired() && !(*other_fill)->paired()) ||
+                        (*other_fill)->is_starved() ||
                         (*other_fill)->silent_since() <= arrived - copy_.context.timing.patience;
   // A standby that has started afresh stays silent, which leads to a claim.
   if (!feed.on_ack(ack, may_fill, arrived) && !feed.paired()) {

@@ -43,11 +43,17 @@ void change_pace(Copy& copy, Instant beat, Instant began) {
   if (next != period) copy.beat = copy.due = beat + next;
 }
 
-std::uint32_t former_period_at_start(const Context& context) {
+std::uint32_t former_period_at_start(const Context& context, const Ledger& saved,
+                                     bool ended_in_order) {
+  const Edition& newest = context.editions.newest();
+  // Revisions only go forward, so no scan after one of the newest has run an earlier edition.
+  const bool is_of_newest = saved.revision != 0 && saved.revision == newest.provenance.revision;
+  if (saved.edition == newest.id && saved.former_period_us == 0 && (ended_in_order || is_of_newest))
+    return 0;
   Duration longest{};
   for (const Edition& edition : context.editions.all())
     longest = std::max(longest, context.settings_of(edition).period);
-  const bool is_longer = longest > context.settings_of(context.editions.newest()).period;
+  const bool is_longer = longest > context.settings_of(newest).period;
   return is_longer && context.devices != nullptr ? in_us(longest) : 0;
 }
 

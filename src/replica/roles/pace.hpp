@@ -17,7 +17,9 @@ namespace vplc::replica {
 void change_pace(Copy& copy, Instant beat, Instant began);
 
 /// For Ledger::former_period_us of a run that begins with the seat's newest edition. A primary of
-/// the last run may be out of reach, with a lease by another.
-std::uint32_t former_period_at_start(const Context& context);
+/// the last run may be out of reach, with a lease by another. It is 0 if the `saved` state shows
+/// that all such leases had ended. `ended_in_order`: no scan has followed that state.
+std::uint32_t former_period_at_start(const Context& context, const Ledger& saved,
+                                     bool ended_in_order);
 
 }  // namespace vplc::replica

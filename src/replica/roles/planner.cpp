@@ -243,8 +243,9 @@ bool Planner::is_urgent(const Others& others) const {
   }
   const bool can_leave_one_rack =
       (others.standbys & elsewhere) == 0 && ((others.learners | candidates()) & elsewhere) != 0;
+  const bool is_about_to_halt = spec.stop_on_standby_loss && (others.standbys & ~cut_off_) == 0;
   return leaving() || (others.leaving & others.standbys) != 0 || can_leave_one_rack ||
-         (failing_disks_ & (bit(spec.seat) | others.standbys)) != 0;
+         is_about_to_halt || (failing_disks_ & (bit(spec.seat) | others.standbys)) != 0;
 }
 
 std::uint32_t Planner::trial_scans(bool urgent) const {

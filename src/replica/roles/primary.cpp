@@ -168,6 +168,19 @@ bool Primary::awaits_standby() const {
   return group_.size() == 0 && copy_.context.spec.stop_on_standby_loss;
 }
 
+bool Primary::has_no_able_standby() const {
+  return (group_.seats() & ~bit(copy_.context.spec.seat) & ~copy_.planner.cut_off()) == 0;
+}
+
+/// A standby that is cut from the couplers holds every scan, but could not take over. It counts as
+/// none once there has been time to replace it.
+void Primary::judge_standbys(Instant now) {
+  const bool is_exposed =
+      copy_.context.spec.stop_on_standby_loss && group_.size() > 0 && has_no_able_standby();
+  exposed_since_ = is_exposed ? std::min(exposed_since_, now) : kNever;
+  halts_beside_standby_ = exposed_since_ <= now - copy_.context.timing.abandonment;
+}
+
 /// Once it is sealed, no heir depends on what the couplers have applied. A standby that is back
 /// within a moment is to cost no outputs, so a mere wait is told to them only after that.
 bool Primary::may_halt_alone(Instant now) const {
@@ -228,16 +241,19 @@ bool Primary::may_end_run(Instant now) const {
 
 Releaser::Terms Primary::terms() const {
   const Context& context = copy_.context;
+  const bool is_alone = group_.size() == 0;
   Releaser::Terms terms{
-      .epoch = copy_.epoch, .heir = group_.heir(), .degraded = group_.size() == 0};
+      .epoch = copy_.epoch,
+      .heir = group_.heir(),
+      .degraded = is_alone || (copy_.planner.cut_off() != 0 && has_no_able_standby())};
   terms.last_frames = copy_.timetable().last_frames;
-  if (terms.degraded) {
+  if (is_alone) {
     if (!group_.sealed()) terms.voters = copy_.agreed.shared_with(copy_.roster());
   } else if (!context.spec.standby_releases) {
     terms.listener = context.address_of(group_.seat_at(0));
   }
   // After a takeover most segments have the held scan, and the next one is overdue.
-  if (terms.degraded || (copy_.held.cycle == inherited_ && copy_.due <= began_)) {
+  if (is_alone || (copy_.held.cycle == inherited_ && copy_.due <= began_)) {
     terms.served = copy_.samples.posts_at(copy_.held.cycle);
   }
   return terms;
@@ -344,7 +360,8 @@ Turn Primary::scan() {
   }
   inputs_by_ = Instant::min();
   const std::uint32_t missed = periods_missed(copy_, began);
-  const bool is_idle = !final && awaits_standby();
+  judge_standbys(began);
+  const bool is_idle = !final && (awaits_standby() || halts_beside_standby_);
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
   const bool is_ending = should_end_run(began);
   if ((!clients_.empty() && clients_.hold_for_runs(copy_.image, context.editions.newest())) ||
@@ -444,7 +461,9 @@ Turn Primary::proceed(Instant now) {
     copy_.agreed = copy_.roster();
   }
   has_voters_ = copy_.roster().members() != 0;
-  const bool may_release = !awaits_standby() && (copy_.ledger().stopped & kStoppedForStandby) == 0;
+  const bool may_release =
+      !awaits_standby() &&
+      ((copy_.ledger().stopped & kStoppedForStandby) == 0 || halts_beside_standby_);
   // Safe values need a lease, which only a witness can give then.
   const bool needs_lease = !may_release && copy_.context.devices != nullptr &&
                            copy_.ledger().halted() &&
@@ -707,9 +726,17 @@ Turn Primary::on_ack(const wire::Ack& ack, Instant arrived) {
   if (timed_from_ != kNever && group_.holders() > 0) {
     copy_.context.services.recovery.note_wait(arrived - std::exchange(timed_from_, kNever));
   }
+  if (sends_no_full_packets()) return Turn::give_way;
   const Turn turn = proceed(arrived);
   const bool offers = turn == Turn::stay && succession_.on_ack(ack, arrived) && may_offer(arrived);
   return offers ? Turn::offer : turn;
+}
+
+/// Both standbys get only the short end of the record, however often the rest is repeated. So the
+/// fault is this host's. Its claim would win, since that is short too, and it could then neither
+/// fill a standby nor send large frames.
+bool Primary::sends_no_full_packets() const {
+  return group_.size() > 1 && group_.standby(0).asks_in_vain() && group_.standby(1).asks_in_vain();
 }
 
 /// If the field has a scan that no standby has acknowledged, a standby is alive and will miss the

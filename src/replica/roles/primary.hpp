@@ -55,6 +55,9 @@ class Primary {
   [[nodiscard]] Duration head_start() const;
   void time_answer(const wire::Answer& answer, Instant arrived);
   [[nodiscard]] bool awaits_standby() const;
+  [[nodiscard]] bool has_no_able_standby() const;
+  void judge_standbys(Instant now);
+  [[nodiscard]] bool sends_no_full_packets() const;
   void go_on_waiting(Turn turn);
   [[nodiscard]] Instant waits_since() const;
   /// Whether the couplers may be sent safe, though it awaits a standby.
@@ -150,6 +153,10 @@ class Primary {
   std::size_t change_bytes_ = 0;
   /// The newest cycle that a voter has applied.
   Cycle applied_ = 0;
+  /// With `on_standby_loss = "stop"`: since when no standby could take over, and whether the newest
+  /// scan ran no program for that reason.
+  Instant exposed_since_ = kNever;
+  bool halts_beside_standby_ = false;
   /// The newest that has given it a lease, and when it next asks again for the held one's.
   Cycle leased_ = inherited_;
   Instant press_at_ = kNever;

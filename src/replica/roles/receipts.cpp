@@ -38,10 +38,11 @@ void Receipts::send(wire::DiskReceipt receipt, std::uint64_t seats, bool urgent,
 
 void Receipts::issue() {
   const Cycle cycle = copy_.held.cycle;
+  const Duration period = copy_.context.timing.period;
+  if (std::exchange(period_, period) != period) routine_from_ = std::min(routine_from_, cycle);
   // A takeover has no time for one.
   const bool is_routine = cycle >= routine_from_ && routine_from_ != 0;
   if (cycle >= routine_from_) {
-    const Duration period = copy_.context.timing.period;
     const Cycle step = std::max<Cycle>(
         std::clamp<Duration>(kScansBetween * period, kRoutineEvery, kLongestBetween) / period, 1);
     // Controllers that began together must not all send in one period.

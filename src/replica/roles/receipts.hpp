@@ -46,8 +46,9 @@ class Receipts {
 
   Copy& copy_;
   const Group& group_;
-  /// The first cycle in which the next routine one may be sent.
+  /// The first cycle in which the next routine one may be sent, and the period that it goes by.
   Cycle routine_from_ = 0;
+  Duration period_ = copy_.context.timing.period;
   /// When it came down to one disk, and the cycle that it held then.
   Instant alone_since_ = kNever;
   Cycle alone_from_ = 0;

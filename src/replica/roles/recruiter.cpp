@@ -1,5 +1,6 @@
 #include "replica/roles/recruiter.hpp"
 
+#include "replica/exchange/exchange.hpp"
 #include "replica/roles/last_resort.hpp"
 #include "replica/start/save_times.hpp"
 
@@ -43,6 +44,10 @@ Recruiter::Recruiter(Copy& copy, Group& group, bool swapped, Instant now)
 
 bool Recruiter::is_closed(SeatIndex seat) const {
   return copy_.context.is_closed(seat);
+}
+
+bool Recruiter::is_out_of_reach(const Feed& feed) const {
+  return feed.lacks_reach_since() != kNever && reach_.hears_couplers();
 }
 
 Planner::Others Recruiter::others() const {
@@ -137,6 +142,7 @@ void Recruiter::drop_unfit_learners(Instant now) {
       (copy_.context.services.crowding.is_on(now) ? timing.period * 2 : Duration());
   std::uint64_t unfit = 0;
   for (const Feed& feed : group_.feeds()) {
+    if (feed.is_starved()) copy_.planner.shun(feed.peer().seat);
     if (feed.standing() != Standing::learner) continue;
     // A host that drains may have been reported as empty already, and be about to be switched off.
     const bool is_needed = group_.size() == 0 && is_last_resort(copy_.context, feed.peer().seat);
@@ -147,7 +153,7 @@ void Recruiter::drop_unfit_learners(Instant now) {
     if (is_silent && feed.peer().life != 0 &&
         copy_.context.heard_from(feed.peer().seat) > feed.silent_since())
       copy_.context.note_late_answer(feed.peer().seat, feed.silent_since(), now);
-    if (leaving || is_silent) unfit |= bit(feed.peer().seat);
+    if (leaving || is_silent || feed.is_starved()) unfit |= bit(feed.peer().seat);
   }
   for (const SeatIndex seat : Bits(unfit)) {
     copy_.planner.forget(seat);
@@ -212,6 +218,8 @@ void Recruiter::find_first_standby(Instant now) {
     // Or an heir that was ruled out for being late would come back as a learner.
     const Feed* better = feed.peer().seat != best ? group_.find(best) : nullptr;
     if (!is_heir && better != nullptr && group_.may_pair(*better)) continue;
+    // It would set the line going, though it could not take over.
+    if (!is_heir && copy_.context.spec.stop_on_standby_loss && is_out_of_reach(feed)) continue;
     // With nothing released alone, no outputs are waiting.
     if (!copy_.context.spec.stop_on_standby_loss && !outputs_have_left(now)) return;
     if (!group_.may_pair(feed)) {
@@ -307,7 +315,7 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
     return;
   }
   if (!learner->level()) return;
-  if (learner->lacks_reach_since() != kNever && reach_.hears_couplers()) return;
+  if (is_out_of_reach(*learner)) return;
   const std::uint32_t trial = copy_.planner.trial_scans(urgent);
   if (!has_vacancy && learner->steady_scans() < trial) return;
   if (has_vacancy && seat != trusted_ && !is_at_risk(now) && copy_.planner.late_lately(seat) &&
@@ -348,6 +356,8 @@ void Recruiter::ask_seats(const Planner::Others& known, Duration interval, Insta
 void Recruiter::survey(Instant now) {
   const Timing& timing = copy_.context.timing;
   reach_.review(now);
+  const Exchange* const exchange = copy_.context.exchange;
+  if (exchange != nullptr && exchange->is_starved()) copy_.planner.shun(copy_.context.spec.seat);
   copy_.planner.note_disk(copy_.context.spec.seat, copy_.context.services.has_failing_disk());
   const Planner::Others known = others();
   const bool content = copy_.planner.content(known, wanted());

@@ -46,6 +46,8 @@ class Recruiter {
   [[nodiscard]] Planner::Others others() const;
   [[nodiscard]] std::size_t wanted() const;
   [[nodiscard]] bool is_closed(SeatIndex seat) const;
+  /// That copy has yet to reach the couplers, which do answer this one.
+  [[nodiscard]] bool is_out_of_reach(const Feed& feed) const;
   void drop_unfit_learners(Instant now);
   void find_first_standby(Instant now);
   [[nodiscard]] bool heir_must_wait(SeatIndex best, const Feed& heir, Instant now) const;

@@ -731,7 +731,8 @@ std::optional<Launch> Starter::launch() {
                           edition.initial_image->end());
   }
   ledger.edition = edition.id;
-  ledger.former_period_us = former_period_at_start(context_);
+  ledger.former_period_us =
+      former_period_at_start(context_, stored ? ledger_of(restored) : Ledger(), !lost_);
   obey_holds(ledger);
   ledger.move = spec.past.move;
   if (context_.members.are_known())

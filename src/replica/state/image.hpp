@@ -48,6 +48,14 @@ class Image {
                  static_cast<std::uint32_t>(std::min(end, (*line + 1) * sizeof(Line)) - from)});
     }
   }
+  /// Those bytes have not changed after this cycle.
+  [[nodiscard]] Cycle last_change(Region in_program) const {
+    Cycle last = 0;
+    for (std::size_t line = (kLedgerBytes + in_program.offset) / sizeof(Line);
+         line * sizeof(Line) < kLedgerBytes + in_program.end(); ++line)
+      last = std::max(last, notes_[line].changed_at);
+    return last;
+  }
   [[nodiscard]] wire::Digest checksum() const { return {checksum_ - blank_checksum_}; }
   [[nodiscard]] std::size_t most_delta_bytes() const { return working_.size() * kMostBytesPerLine; }
 
