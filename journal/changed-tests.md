@@ -870,6 +870,8 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 
 `test_open_page.py` became `test_claims.py`, with no expected failure. Its test of a shutdown passes by a new text, and not because the page knows of the shutdown. `test_values_are_not_live_while_all_hosts_are_frozen` demands `delayed` and then `old`. Two tests of `test_truth.py` follow new texts.
 
+`test_a_force_says_so_if_no_other_host_has_its_event` also drops the new message, since the event now arrives without TCP. Its verdict is the same.
+
 ## 0.9.0, by second readers
 
 ### Two standbys and pings for stock devices

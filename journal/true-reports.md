@@ -33,3 +33,18 @@ Each state was compared with the history once, so the events of a deposed primar
 | The primary that hears its voters compares again whenever the history has changed and rested | Chosen |
 
 It reads seven topics of each of its controllers four times a second, off the lanes. A deposed primary never answers back, so two cannot fill the history.
+
+## The event of a command
+
+A command's effect travels with the scans, by UDP. Its event was fetched by TCP, and saved up to a second later.
+
+| Option | Result |
+|---|---|
+| Withhold the answer until a host has fetched the event | A stop would fail in a cut |
+| Put the event into the scan's record | It changes the ledger, and the answer's text is known only after that scan |
+| Save each page that is fetched, before asking for the next | Ten syncs a second in a storm, and no help if TCP fails |
+| Send the event to the lanes of the controller's other hosts, and wait for a receipt | Chosen |
+
+A lane only copies such a memo into one of 64 slots, in the branch that skips unknown kinds. A thread of low priority saves it, and sends the receipt the same way. The sender repeats it every 100 ms.
+An event that does not fit a datagram is cut, and dated a millisecond later, so the whole one replaces it when it is fetched.
+Drains and a capture's conditions are still only fetched. A drain's effect is on the disk that has its event, and the conditions are themselves kept in the history.

@@ -18,6 +18,7 @@
 #include "deploy/archive/signs.hpp"
 #include "deploy/heal/healer.hpp"
 #include "history/captures.hpp"
+#include "history/courier.hpp"
 #include "history/recorder.hpp"
 #include "host/devices/troubles.hpp"
 #include "host/event_log.hpp"
@@ -202,6 +203,7 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   history::Recorder recorder(history, installer);
+  const history::Courier courier(history, host.post_office());
   host::EventLog log(plant, index, host, os::log,
                      std::bind_front(&history::Recorder::alarm, &recorder));
   if (accept_loss) accept_every_loss(host);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/number.hpp"
+#include "wire/memo.hpp"
 
 namespace vplc::history {
 namespace {
@@ -36,6 +37,20 @@ std::string outcome_of(const client::Call& call, const client::Reply& reply) {
   return call.verb == Verb::undrain ? "is back in service" : reply.message;
 }
 
+/// A long event is cut to fit a datagram. It is then dated later, so the whole one replaces it.
+Dispatch dispatch_of(Event event, Id id) {
+  Dispatch dispatch{plant::controller_id(event.controller), id};
+  Time time = event.time;
+  for (std::size_t most = kMostBytes; most > 0; most /= 2) {
+    dispatch.line = line_of({id, time, event.host, "", "", encode(event)});
+    if (dispatch.line.size() <= wire::Memo::kMostLineBytes) break;
+    time = event.time + Time(1);
+    for (std::string* text : {&event.message, &event.user, &event.tag, &event.value})
+      *text = cut(*text, most);
+  }
+  return dispatch;
+}
+
 }  // namespace
 
 std::string author_of(const client::Call& call) {
@@ -58,7 +73,9 @@ client::Reply record_call(History& history, const plant::Plant& plant, const cli
   const bool is_made = reply.done() || reply.unsaved;
 
   Event event{.kind = std::string(refused ? "refused" : kind_for(call.verb)),
+              .host = history.host(),
               .message = cut(outcome_of(call, reply), is_made ? kMostBytesOfAnswer : kMostBytes),
+              .time = time_now(),
               .user = author_of(call),
               .tag = call.tags.empty() ? "" : cut(call.tags.front())};
   const client::Subject subject = subject_of(call.verb);
@@ -79,12 +96,17 @@ client::Reply record_call(History& history, const plant::Plant& plant, const cli
                                                                                 : history.host()));
   const std::string series =
       reply.done() ? "" : fmt::format("{}/{}/{}", event.kind, event.controller, call.holder);
-  const bool in_doubt = reply.result == Result::unknown;
-  history.record({.event = std::move(event), .id = in_doubt ? id_in_doubt(id) : id}, series);
+  const Id own_id = reply.result == Result::unknown ? id_in_doubt(id) : id;
+  history.record({.event = event, .id = own_id}, series);
   // A deploy makes its calls one after another, and its revision is on record anyway.
   if (!is_made || call.verb == Verb::deploy) return reply;
   history.save();
-  if (history.await_copy(reply.copies > 1) || plant.hosts.size() == 1) return reply;
+  // Hosts of 0.8.0 would give no receipt.
+  const bool has_copy =
+      plant.level >= Level::k0_9 && !event.controller.empty()
+          ? history.await_second_disk(dispatch_of(event, own_id), reply.copies > 1)
+          : history.await_copy(reply.copies > 1);
+  if (has_copy || plant.hosts.size() == 1) return reply;
   if (!reply.message.empty()) reply.message += reply.message.ends_with('.') ? " " : ". ";
   reply.message +=
       fmt::format("Only {} has this in its history so far, since no other host has fetched it.",

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kPatienceWithKeeper = std::chrono::seconds(1);
 /// One that has given this host up asks again after a second.
 constexpr Duration kPatienceWithBusyKeeper = std::chrono::seconds(3);
+/// A disk that is full or slow must not hold up commands for longer.
+constexpr Duration kPatienceWithDisk = std::chrono::milliseconds(500);
+constexpr Duration kPostAgainAfter = std::chrono::milliseconds(100);
 
 /// Between clocks that are all right.
 constexpr Duration kMostSkew = std::chrono::minutes(1);
@@ -176,13 +179,48 @@ void History::expect_keeper() {
   copied_at_ = os::now();
 }
 
+Duration History::patience(bool another_is_up) const {
+  if (another_is_up) return kPatienceWithBusyKeeper;
+  return copied_at_ < os::now() - 2 * kFeedWait ? Duration() : kPatienceWithKeeper;
+}
+
 bool History::await_copy(bool another_is_up) const {
   const Position end = log_.end();
   std::unique_lock lock(mutex_);
-  const Duration patience = another_is_up                            ? kPatienceWithBusyKeeper
-                            : copied_at_ < os::now() - 2 * kFeedWait ? Duration()
-                                                                     : kPatienceWithKeeper;
-  return changed_.wait_for(lock, patience, [&] { return copied_ >= end; });
+  return changed_.wait_for(lock, patience(another_is_up), [&] { return copied_ >= end; });
+}
+
+bool History::await_second_disk(const Dispatch& dispatch, bool another_is_up) {
+  const Position end = log_.end();
+  const Instant began = os::now();
+  std::unique_lock lock(mutex_);
+  const Duration longest = patience(another_is_up);
+  const auto receipt = receipts_.emplace(dispatch.id, false);
+  for (const auto post = post_; !receipt->second;) {
+    lock.unlock();
+    const bool is_posted = post && post(dispatch);
+    lock.lock();
+    const Duration waited = os::now() - began;
+    if (waited >= longest) break;
+    const bool may_do_with_copy = !is_posted || waited >= kPatienceWithDisk;
+    if (changed_.wait_for(lock, kPostAgainAfter,
+                          [&] { return receipt->second || (may_do_with_copy && copied_ >= end); }))
+      break;
+  }
+  const bool is_saved = receipt->second;
+  receipts_.erase(receipt);
+  return is_saved || copied_ >= end;
+}
+
+void History::set_post(std::function<bool(const Dispatch&)> post) {
+  const std::scoped_lock lock(mutex_);
+  post_ = std::move(post);
+}
+
+void History::note_receipt(Id id) {
+  const std::scoped_lock lock(mutex_);
+  for (auto [each, end] = receipts_.equal_range(id); each != end; ++each) each->second = true;
+  changed_.notify_all();
 }
 
 void History::keep() {

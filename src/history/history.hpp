@@ -12,6 +12,13 @@ inline std::filesystem::path folder_of(const plant::Host& host) {
   return host.data_folder / "history";
 }
 
+/// The event of a command, on its way to the other hosts of that controller.
+struct Dispatch {
+  std::uint32_t controller = 0;
+  Id id;
+  std::string line;
+};
+
 /// Thread-safe. No call waits for the disk, except `save`, `keep`, `tidy` and `close`.
 class History {
  public:
@@ -46,6 +53,12 @@ class History {
   /// Waits a moment for another host to have all that is recorded so far, if any is asking. If one
   /// is known to be up, it waits longer, even if none has asked lately. Says whether one has it.
   bool await_copy(bool another_is_up = false) const;
+  /// As `await_copy`, but it also posts the event until another host has saved it. That a host has
+  /// fetched it counts only after half a second.
+  bool await_second_disk(const Dispatch& dispatch, bool another_is_up);
+  /// `post` sends one, and says whether there was anybody to send it to. See courier.hpp.
+  void set_post(std::function<bool(const Dispatch&)> post);
+  void note_receipt(Id id);
   /// Call before showing what has been read, so that it outlives this process. Unless another host
   /// has all that is recorded so far, this does as `save`.
   void keep();
@@ -58,6 +71,8 @@ class History {
   void close(std::string message);
 
  private:
+  /// Call it with the mutex held.
+  [[nodiscard]] Duration patience(bool another_is_up) const;
   void append(Note note);
   void append_folded(std::vector<Note> notes);
 
@@ -74,6 +89,9 @@ class History {
   bool caught_up_ = false;
   Position copied_;
   Instant copied_at_ = Instant::min();
+  std::function<bool(const Dispatch&)> post_;
+  /// An entry for each call that waits, and whether its receipt has come.
+  std::multimap<Id, bool> receipts_;
   os::Chore saver_{std::chrono::seconds(2), [this] { log_.flush(); }};
 };
 

@@ -14,6 +14,7 @@
 #include "host/lane_thread.hpp"
 #include "host/link.hpp"
 #include "host/paths/path_watch.hpp"
+#include "host/post_office.hpp"
 #include "host/spec.hpp"
 #include "host/threads.hpp"
 #include "net/arp_memory.hpp"
@@ -182,7 +183,9 @@ struct Host::Parts {
         disk(plant.hosts[host_index].data_folder),
         log(disk, random_slack_bytes(), plant::read_plant_id(plant), plant.hosts[host_index].name,
             options.log_reached),
-        flight_recorder(plant.hosts[host_index], options.capture_hooks) {}
+        flight_recorder(plant.hosts[host_index], options.capture_hooks),
+        post_office(
+            std::bind_front(&Parts::route_of, this, Address(plant.hosts[host_index].address))) {}
   ~Parts() {
     neighbour_keeper.reset();
     path_watch.reset();
@@ -203,6 +206,7 @@ struct Host::Parts {
   /// Those that any copy here would have to reach at once, if it took over. A host with no
   /// copy has the hosts that could give it one.
   std::vector<Peer> peers();
+  PostOffice::Route route_of(Address own, std::uint32_t controller);
   void watch_network(Address own);
   void follow_networks(const plant::Plant& plant);
   [[nodiscard]] PathHealth path_health() const;
@@ -228,6 +232,7 @@ struct Host::Parts {
   store::FolderDisk disk;
   store::Log log;
   capture::Recorder flight_recorder;
+  PostOffice post_office;
   Standing standing;
   /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it. A stop
   /// needs it, so nobody may wait for the disk with it held.
@@ -303,6 +308,7 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   setup.transport = net::open_on(networks, setup.config.address, open, &one_port);
   if (options.wrap_transport) setup.transport = options.wrap_transport(std::move(setup.transport));
   setup.standing = &standing;
+  setup.config.mailbox = &post_office;
   setup.config.tape = flight_recorder.add_tape(setup.specs);
   setup.poll = spins(lane, options);
   if (!options.record_folder.empty()) {
@@ -377,6 +383,18 @@ std::vector<Peer> Host::Parts::peers() {
     }
   }
   return found;
+}
+
+PostOffice::Route Host::Parts::route_of(Address own, std::uint32_t controller) {
+  const std::shared_lock lock(mutex);
+  PostOffice::Route route{own, networks, keys.own.hosts};
+  const auto found = seated.find(controller);
+  if (found == seated.end()) return route;
+  const Place& place = found->second.place;
+  for (const Peer& peer : place.peers) {
+    if (peer.seats != 0 && !has_bit(peer.seats, place.seat)) route.lanes.push_back(peer.address);
+  }
+  return route;
 }
 
 void Host::Parts::watch_network(Address own) {
@@ -768,6 +786,10 @@ std::map<std::uint32_t, Duration> Host::old_key_ages() const {
 
 capture::Recorder& Host::flight_recorder() const {
   return parts_->flight_recorder;
+}
+
+PostOffice& Host::post_office() const {
+  return parts_->post_office;
 }
 
 const os::Shortfalls& Host::shortfalls() const {

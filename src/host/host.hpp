@@ -19,6 +19,8 @@
 
 namespace vplc::host {
 
+class PostOffice;
+
 struct Options {
   /// Where lanes report their scans. Empty: nowhere.
   std::filesystem::path record_folder;
@@ -132,6 +134,7 @@ class Host {
   /// See key_ring.hpp.
   [[nodiscard]] std::map<std::uint32_t, Duration> old_key_ages() const;
   [[nodiscard]] capture::Recorder& flight_recorder() const;
+  [[nodiscard]] PostOffice& post_office() const;
   /// The real-time rights that were not granted.
   [[nodiscard]] const os::Shortfalls& shortfalls() const;
 

@@ -1,7 +1,9 @@
 #include "replica/lane.hpp"
 
+#include "replica/mailbox.hpp"
 #include "replica/seat.hpp"
 #include "schedule/round.hpp"
+#include "wire/memo.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -182,7 +184,12 @@ wire::Receipt Lane::deliver(ByteView payload, const wire::Envelope& envelope, In
     if (!reader.ok()) return wire::Receipt::malformed;
     // A coupler's key speaks for its own controller alone.
     if (from_field && parcel.controller != envelope.key_name) return wire::Receipt::forged;
-    if (!from_field && parcel.kind > wire::Kind::last && parcel.kind != wire::Kind::hail) continue;
+    if (!from_field && parcel.kind > wire::Kind::last && parcel.kind != wire::Kind::hail) {
+      if (Mailbox* const mailbox = services_->config.mailbox;
+          mailbox != nullptr && parcel.kind == wire::Memo::kKind)
+        mailbox->put(parcel.controller, parcel.body);
+      continue;
+    }
     turn_to(find(parcel.controller));
     sound = receiver_ != nullptr &&
             seats_[receiver_->index]->receive(parcel, from_field, arrived) && sound;

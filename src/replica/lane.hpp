@@ -20,6 +20,7 @@
 
 namespace vplc::replica {
 
+class Mailbox;
 class Tape;
 
 struct LaneConfig {
@@ -41,6 +42,8 @@ struct LaneConfig {
   std::size_t link_sharers = 1;
   /// A lower one makes a simulated lane act as one of an earlier release.
   Level newest_level = kNewestLevel;
+  /// May be null.
+  Mailbox* mailbox = nullptr;
 };
 
 enum class Presence : std::uint8_t {

@@ -8,6 +8,7 @@
 #include "history/reading.hpp"
 #include "history/seat_watch.hpp"
 #include "st/runtime/temporary_folder.hpp"
+#include "wire/memo.hpp"
 
 namespace vplc::history {
 namespace {
@@ -437,6 +438,25 @@ TEST_F(HistoryTest, ACommandThatAnotherHostHasFetchedIsAnsweredPlainly) {
   });
   const client::Reply done{.result = client::Result::done, .message = "Stopped.", .copies = 2};
   EXPECT_EQ(record_call(a_, plant_, {.verb = client::Verb::stop}, done).message, done.message);
+}
+
+TEST_F(HistoryTest, ACommandIsPostedUntilASecondDiskHasItAndALongOneIsLaterReplaced) {
+  plant_.level = Level::k0_9;
+  int posts = 0;
+  a_.set_post([&](const Dispatch& dispatch) {
+    EXPECT_LE(dispatch.line.size(), wire::Memo::kMostLineBytes);
+    if (++posts < 3) return true;
+    b_.log().add(dispatch.line);
+    a_.note_receipt(dispatch.id);
+    return true;
+  });
+  const client::Reply done{
+      .result = client::Result::done, .message = std::string(2000, '\1'), .copies = 2};
+  EXPECT_EQ(record_call(a_, plant_, {.verb = client::Verb::stop}, done).message, done.message);
+  EXPECT_EQ(posts, 3);
+  EXPECT_THAT(told(events_in(lines_of(b_), {})), ElementsAre(testing::EndsWith("\1...")));
+  b_.log().add(lines_of(a_));
+  EXPECT_THAT(told(events_in(lines_of(b_), {})), ElementsAre("stop: " + done.message));
 }
 
 TEST_F(HistoryTest, AnEventThatAReaderWasShownOutlivesItsHost) {

@@ -1,4 +1,4 @@
-"""A command whose event no other host can fetch."""
+"""The event of a command reaches a second disk before the answer, or the answer says so."""
 
 import ctypes
 import itertools
@@ -6,14 +6,13 @@ import subprocess
 
 from access.test_access import HOSTS
 from calls.test_order import OrderCase
-from known_bug import known_bug
 from loopback import CLONE_NEWNET
 from plant_case import own_network
 
 
 class LoneEventTest(OrderCase):
-    def force_while_the_hosts_are_parted(self):
-        """Gives the answer, and the logs of the history that have the force."""
+    def force_while_the_hosts_are_parted(self, more_rules=""):
+        """Gives the answer, and the logs of the history that have the force. Scans go on."""
         libc = ctypes.CDLL(None)
         former = self.enterContext(open("/proc/self/ns/net"))
         if libc.unshare(CLONE_NEWNET) != 0:
@@ -25,7 +24,8 @@ class LoneEventTest(OrderCase):
         subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip cut {{
             chain input {{ type filter hook input priority 0
                 ip saddr != {own} tcp dport 4100 drop
-                ip daddr != {own} tcp sport 4100 drop\n}}\n}}""")
+                ip daddr != {own} tcp sport 4100 drop
+                {more_rules}\n}}\n}}""")
 
         def force():
             link = self.link(next(hosts))
@@ -39,10 +39,11 @@ class LoneEventTest(OrderCase):
                              if '"4711"' in each.read_text()]
 
     def test_a_force_says_so_if_no_other_host_has_its_event(self):
-        reply, [log] = self.force_while_the_hosts_are_parted()
+        # A datagram whose first parcel is a memo has that kind after its two headers.
+        reply, [log] = self.force_while_the_hosts_are_parted("meta l4proto udp @th,216,8 62 drop")
         self.assertIn(f"Only {log.parts[-3]} has this in its history", reply["message"])
 
     def test_a_second_host_has_the_event_of_a_confirmed_force(self):
-        _, logs = self.force_while_the_hosts_are_parted()
-        with known_bug("confirmed-command-lacks-its-event", "1 not greater"):
-            self.assertGreater(len(logs), 1)
+        reply, logs = self.force_while_the_hosts_are_parted()
+        self.assertGreater(len(logs), 1)
+        self.assertNotIn("Only", reply["message"])
