@@ -1,7 +1,7 @@
 # One full disk blocked every deploy, and its host no longer booted
 
 - **Ids.** core 2
-- **State.** Fixed for the revision and its sources. A host still exits at its start if those fit, and the cache has no room for the machine code.
+- **State.** Fixed. [A full cache](full-cache-keeps-a-host-off.md) was mended later.
 - **Found by** a model tester of the core.
 - **How it showed.** A host with a full disk and no copy made a deploy fail, where a dead one would not. After a power cut it served nothing, so a controller needed a forced resume.
 - **Cause.** A rollout changed nothing if any host that answered had failed. The host had kept the compressed revision, and could not start without unpacking it.

@@ -48,6 +48,13 @@ export class Feed {
     this.vouchedAt = new WeakMap();
     /** @type {Set<Controller>} Those that the present stream has told of. */
     this.covered = new Set();
+    /**
+     * @type {Set<Controller>} Those that the stream before it had told of. A new stream says
+     * nothing of a slow controller until its next scan, or until it is stale.
+     */
+    this.inherited = new Set();
+    /** When the present stream was opened, and when any last had a line. */
+    this.openedAt = 0;
     this.heardAt = 0;
     /** @type {number | undefined} Since when the present stream has had stale controllers. */
     this.lackingSince = undefined;
@@ -62,12 +69,13 @@ export class Feed {
   /** Never returns. */
   run() {
     setInterval(() => this.expire(), RETRY_MS);
-    return Promise.all([this.followStreams(), this.lookAround()]);
+    return Promise.all([this.followStreams(), this.followList(), this.lookAround()]);
   }
 
   /** A stream that is alive says when a controller is stale. This is for when there is none. */
   expire() {
-    for (const controller of this.covered) this.vouchedAt.set(controller, this.heardAt);
+    for (const controller of [...this.inherited, ...this.covered])
+      this.vouchedAt.set(controller, this.heardAt);
     for (const controller of this.tags.heard()) {
       if (performance.now() - (this.vouchedAt.get(controller) || 0) > SILENCE_MS)
         controller.turnStale();
@@ -80,6 +88,7 @@ export class Feed {
       const host = this.hosts.preferred;
       const subject = `host ${textOf(this.hosts.address(host))}`;
       const stream = (this.stream = new AbortController());
+      this.openedAt = performance.now();
       try {
         for await (const line of this.lines(host, [...this.tags.byName.keys()], stream)) {
           if (this.covered.size === 0) report(subject, "it sends the values");
@@ -91,10 +100,16 @@ export class Feed {
           this.moveTo(host + 1);
         }
       }
-      this.expire();
-      this.covered.clear();
-      this.lackingSince = undefined;
+      this.endStream();
     }
+  }
+
+  /** Streams that keep ending too early to tell of a controller must not keep it good for ever. */
+  endStream() {
+    this.expire();
+    if (this.heardAt >= this.openedAt) this.inherited = this.covered;
+    this.covered = new Set();
+    this.lackingSince = undefined;
   }
 
   /** @param {import("./tags.js").Line} line */
@@ -157,14 +172,20 @@ export class Feed {
     }
   }
 
-  async lookAround() {
-    for (let turn = 0; ; turn++) {
+  async followList() {
+    for (; ; await sleep(LOOK_EVERY_MS)) {
       try {
         await this.refreshList(AbortSignal.timeout(PATIENCE_MS));
         report("plant", `it exposes ${this.tags.byName.size} tags`);
       } catch (error) {
         report("plant", `no host gives the exposed tags: ${causeOf(error)}`);
       }
+    }
+  }
+
+  /** A look takes as long as a lost controller needs to turn stale, so nothing else waits for it. */
+  async lookAround() {
+    for (let turn = 0; ; turn++) {
       await sleep(LOOK_EVERY_MS);
       // If that host cannot be asked, it is no better.
       await this.moveIfBetter(turn).catch(() => {});

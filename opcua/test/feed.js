@@ -157,6 +157,23 @@ test("a tag that does not change is good again once a slow stream goes on", () =
   assert.deepEqual([tag.status.name, tag.value, a.scan && a.scan.cycle], ["Good", 5, 6]);
 });
 
+test("a new stream vouches for a slow controller, but a run of short ones does not", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const { feed, a } = feedWith([]);
+  const statusAfterNewStream = () => {
+    feed.endStream();
+    feed.openedAt = now += 100;
+    now += 5000;
+    feed.take({ changes: [] });
+    feed.expire();
+    return a.tags.get("Count").status.name;
+  };
+  feed.take(lineOf("a", 5));
+  assert.equal(statusAfterNewStream(), "Good");
+  assert.equal(statusAfterNewStream(), "BadNoCommunication");
+});
+
 test("the service level is healthy only with every controller", () => {
   assert.deepEqual(
     [0, 1, 300, 599, 600].map((heard) => serviceLevel(heard, 600)),

@@ -41,7 +41,8 @@ Board::Board(const TagList& tags, Instant now, Share* share) : share_(share), ce
   std::unordered_map<std::string_view, std::uint32_t> places;
   for (std::uint32_t tag = 0; tag < tags.size(); ++tag) {
     const auto [place, fresh] = places.try_emplace(tags[tag].controller, groups_.size());
-    if (fresh) groups_.push_back({.controller = tags[tag].controller, .asked = now, .came = now});
+    if (fresh)
+      groups_.push_back({.controller = tags[tag].controller, .before_scan = now, .came = now});
     groups_[place->second].tags.push_back(tag);
     cells_[tag].group = place->second;
   }
@@ -63,13 +64,16 @@ bool Board::take(std::uint32_t index, Source source, Sample sample, Instant aske
   group.source = source;
   if (sample.whole) group.lacks.reset();
   group.scan = sample.scan;
-  group.asked = std::max(group.asked, asked);
+  // A read is asked for up to a period before its scan, and that wait is no part of its life.
+  const Instant next = asked + (sample.next - sample.asked);
+  const Instant due = sample.period > Duration() ? std::min(next - sample.period, now) : asked;
+  group.before_scan = std::max({group.before_scan, asked, due});
   group.came = now;
   // Before its first sample, it had only this host's calendar.
   if (!group.sampled_at && group.time > sample.time + (now - asked)) group.time = {};
   group.sampled_at = sample.time;
-  group.newest_until = std::max(group.asked, asked + (sample.next - sample.asked) - kBeatError);
-  const bool stale = now >= group.asked + group.life;
+  group.newest_until = std::max(group.before_scan, next - kBeatError);
+  const bool stale = now >= group.before_scan + group.life;
   for (Sample::Entry& entry : sample.entries) {
     const std::uint32_t tag = group.tags[entry.tag];
     Reading& reading = cells_[tag].reading;
@@ -126,7 +130,7 @@ void Board::note_change(std::uint32_t tag, Duration time) {
 
 std::vector<std::uint32_t> Board::settle(Instant now, Duration calendar) {
   for (Group& group : groups_) {
-    if (now < group.asked + group.life) continue;
+    if (now < group.before_scan + group.life) continue;
     // Times never go back, so one by a calendar that is ahead would hold all later ones still.
     set_stale(
         group, true,

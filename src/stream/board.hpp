@@ -24,7 +24,7 @@ class Board {
     wire::ScanId scan;
     Duration time{};
     /// Of the newest sample: a time before its scan, and when it came.
-    Instant asked;
+    Instant before_scan;
     Instant came;
     /// By its primary's calendar.
     std::optional<Duration> sampled_at;

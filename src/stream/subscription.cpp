@@ -419,7 +419,7 @@ Instant Subscription::current_at(std::uint32_t tag) const {
 
 Instant Subscription::expires_at(std::uint32_t tag) const {
   const Board::Group& group = merger_->board.group_of(tag);
-  return group.asked + group.life;
+  return group.before_scan + group.life;
 }
 
 MapEdition Subscription::newest_map() const {

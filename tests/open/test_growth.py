@@ -28,9 +28,11 @@ class GrowthTest(PlantCase):
         cache = self.folder / "cache"
         self.enterContext(mock.patch.dict(os.environ, VPLC_CACHE=str(cache)))
         self.up()
-        self.deploy_versions(10, range(1, 7))
-        with known_bug("cache-keeps-every-program", "programs"):
-            self.assertLess(len(list(cache.rglob("*.so"))), 6, "programs")
+        for number in range(2000):  # As so many deploys would leave them.
+            with open(cache / f"{number:032}.so", "wb") as program:
+                program.truncate(180_000)
+        self.deploy_versions(10, [1])
+        self.assertLess(sum(each.stat().st_size for each in cache.glob("*.so")) >> 20, 257)
 
     def test_a_host_gives_back_what_the_compiler_took(self):
         if b"__asan_init" in pathlib.Path(VPLC).read_bytes():

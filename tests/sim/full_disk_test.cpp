@@ -56,6 +56,33 @@ TEST(FullDisk, AStopBesideItEndsAsWithNoStandby) {
   }
 }
 
+/// The outcome within a second, and the number of disks that it names.
+std::pair<Outcome, int> command(Scenario& plant, replica::RunCommand what) {
+  int copies = -1;
+  const Call call{0,
+                  [&](replica::Request& request) {
+                    request.kind = replica::Request::Kind::write;
+                    request.command = what;
+                    request.id = 77 + static_cast<int>(what);
+                  },
+                  1s, [&](Outcome, const replica::Request& request) { copies = request.copies; }};
+  const Outcome outcome = plant.world.call(plant.world.primary(0).value(), call);
+  return {outcome, copies};
+}
+
+TEST(FullDisk, WithNoOtherAStopAndAStartSayThatNoneHasThem) {
+  for (const std::uint32_t hosts : {1, 3}) {
+    Scenario plant({.hosts = hosts, .standbys = hosts - 1, .period = 20ms, .clients = 0});
+    plant.world.run_for(1s);
+    for (std::uint32_t host = 0; host < hosts; ++host) plant.host(host).disk().fill();
+    plant.world.run_for(4s);
+    plant.world.excuse_deadlines();
+    EXPECT_EQ(command(plant, replica::RunCommand::stop), std::pair(Outcome::done, 0)) << hosts;
+    EXPECT_EQ(command(plant, replica::RunCommand::start), std::pair(Outcome::done, 0)) << hosts;
+    EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::not_saved) << hosts;
+  }
+}
+
 TEST(FullDisk, TwoOthersConfirmAtOnceAndOneNever) {
   for (const std::uint32_t full : {0, 1, 2}) {
     Scenario plant({.standbys = 2, .period = 20ms, .clients = 0});

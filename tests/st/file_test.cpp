@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <utime.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -12,6 +13,7 @@
 #include "base/error.hpp"
 #include "st/machine.hpp"
 #include "st/offline/run.hpp"
+#include "st/runtime/code_cache.hpp"
 
 namespace vplc::st {
 namespace {
@@ -79,6 +81,50 @@ TEST_F(Files, ShippedCodeThatAFullDiskHasNoRoomForGivesWayToAnEarlierBuild) {
     std::_Exit(0);
   };
   EXPECT_EXIT(on_a_full_disk(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Files, ACacheThatTakesNothingKeepsNoProgramFromRunning) {
+  const CompileOptions refusing{.cache_folder = saved("file", "") / "cache"};
+  const auto step_of = [](const Program& program) {
+    Bytes image(program.initial_image().begin(), program.initial_image().end());
+    Bytes marks(image.size());
+    std::ignore = program.scan(image.data(), {}, marks.data());
+    return image[program.find_tag("n").region.offset];
+  };
+  // Each takes the descriptor of the one before, and must not get its code.
+  for (const int step : {3, 4}) {
+    const std::string text = program_of("n : SINT;", fmt::format("n := n + {};", step));
+    auto built = compile_text(text, refusing);
+    EXPECT_EQ(step_of(*built), step);
+    const std::string library = read_file(built->machine_code().library, kMaxLibraryBytes);
+    built.reset();
+    CompileOptions shipped = refusing;
+    shipped.code_source = [&](const std::string&) { return library; };
+    EXPECT_EQ(step_of(*compile_text(text, shipped)), step);
+  }
+}
+
+TEST_F(Files, TheCacheLetsGoOfTheOldestProgramsThatNobodyHasLoaded) {
+  const auto loaded = compile_text(kCounter, cached_);
+  const auto date = [](const fs::path& file, std::time_t time) {
+    const utimbuf times{time, time};
+    utime(file.c_str(), &times);
+    return file;
+  };
+  const fs::path in_use = date(loaded->machine_code().library, 1);
+  const fs::path foreign = date(saved("cache/driver.so", "x"), 1);
+  std::vector<fs::path> unused;
+  for (int age = 0; age < 6; ++age) {
+    unused.push_back(saved(fmt::format("cache/{:032}.so", age), ""));
+    fs::resize_file(unused.back(), kMostUnusedCodeBytes / 4);
+    date(unused.back(), 1000 - age);
+  }
+  // A process looks at one folder only now and then.
+  compile_text(kCounter, {.cache_folder = folder_.path() / "other"});
+  compile_text(program_of("n : INT;", "n := 2;"), cached_);
+  for (int age = 0; age < 6; ++age) EXPECT_EQ(exists(unused[age]), age < 4) << age;
+  EXPECT_TRUE(exists(in_use));
+  EXPECT_TRUE(exists(foreign));
 }
 
 TEST_F(Files, AProgramMaySpanFilesInAnyOrder) {

@@ -39,6 +39,20 @@ TEST_F(BoardTest, ALateSampleOfTheFormerPrimaryTakesNothingBack) {
   EXPECT_EQ(value(), Value(std::int64_t{7}));
 }
 
+TEST_F(BoardTest, ASampleLivesFromItsScanHoweverLongItsReadHasWaited) {
+  board_.set_life(0, 16s);
+  Sample sample{.scan = {wire::Epoch{8}, 1}, .whole = true};
+  sample.asked = 1s;
+  sample.next = 11s;
+  sample.period = 5s;
+  sample.entries.push_back({.value = true});
+  board_.take(0, 1, sample, Instant(1s), Instant(7s));
+  settle(21900ms);
+  EXPECT_EQ(quality(), Quality::good);
+  settle(22s);
+  EXPECT_EQ(quality(), Quality::stale);
+}
+
 TEST_F(BoardTest, ARealHasChangedIfItsBitsHave) {
   wire::Cycle cycle = 0;
   const auto is_news = [&](double real) {

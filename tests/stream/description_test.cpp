@@ -75,6 +75,19 @@ TEST_F(Exposing, NamesSurviveTheCacheAndNothingIsWritableUnasked) {
               ElementsAre(plant::TagName{"p", "N"}, plant::TagName{"p.2", "N"}));
 }
 
+TEST_F(Exposing, AStarMayStandAnywhereInAControllersName) {
+  plant::Plant plant = with("");
+  const auto expand = [&](const char* pattern) { return plant::TagNames(plant).expand(pattern); };
+  EXPECT_THAT(expand("p.*.N"), ElementsAre(plant::TagName{"p.2", "N"}));
+  EXPECT_THAT(expand("*.2.Axis.N"), ElementsAre(plant::TagName{"p.2", "Axis.N"}));
+  EXPECT_THAT(expand("*.*.N"), ElementsAre(plant::TagName{"p.2", "N"}));
+  EXPECT_THAT(expand("p.A[2*3].N"), ElementsAre(plant::TagName{"p", "A[2*3].N"}));
+  EXPECT_THROW(expand("q.*.N"), InputError);
+  plant.rules = Level::k0_8;
+  EXPECT_THAT(expand("*.2.N"),
+              ElementsAre(plant::TagName{"p", "2.N"}, plant::TagName{"p.2", "2.N"}));
+}
+
 TEST_F(Exposing, RegistersTakeOnlyWhatFitsInTheStatedOrder) {
   const std::string tables = "[[expose]]\ntag = 'p.N'\nregister = 4\nas = 'DINT'";
   const ModbusMap high(with(tables).scada);

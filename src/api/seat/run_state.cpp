@@ -231,6 +231,15 @@ client::Reply stop(SeatVisit& visit) {
         "another of its hosts back, or mend its disk, and repeat the stop.";
     return reply;
   }
+  if (reply.copies == 0) {
+    reply.message += reply.message.ends_with('.') ? " " : ". ";
+    reply.message +=
+        "NO DISK has this stop, so the machine may run again after a power cut. Free or mend the "
+        "disks of its hosts, and repeat the stop.";
+    reply.result = client::Result::unknown;
+    reply.unsaved = true;
+    return reply;
+  }
   const bool has_spare = visit.controller().seats.size() > 2;
   if (has_spare && reply.copies == 1 && visit.await_seat([&] {
         return visit.seat().members != 0 || visit.seat().role != Role::primary;

@@ -141,8 +141,8 @@ Scada read_scada(const Table& document, const Plant& plant) {
     for (const Value& name : names) {
       exposed.name.tag = name.text();
       scada.source_lines.push_back(name.line());
-      if (TagNames::is_pattern(exposed.name.tag)) {
-        name.require_rules(plant.rules, Level::k0_8);
+      if (const std::optional<Level> since = TagNames::level_of_pattern(exposed.name.tag)) {
+        name.require_rules(plant.rules, *since);
         if (exposed.modbus != ModbusPlace{}) name.refuse("a Modbus address is for one tag");
       }
       tags.add(exposed);

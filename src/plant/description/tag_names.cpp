@@ -98,7 +98,10 @@ class Demand {
 }  // namespace
 
 TagNames::TagNames(const Plant& plant) : plant_(plant) {
-  for (const Controller& controller : plant.controllers) controllers_.insert(controller.name);
+  for (const Controller& controller : plant.controllers) {
+    controllers_.insert(controller.name);
+    most_dots_ = std::max(most_dots_, std::ranges::count(controller.name, '.'));
+  }
 }
 
 TagName TagNames::split(std::string_view name) const {
@@ -112,9 +115,16 @@ TagName TagNames::split(std::string_view name) const {
   throw InputError(fmt::format("'{:.100}' is not of the form CONTROLLER.TAG", name));
 }
 
-bool TagNames::is_pattern(std::string_view name) {
-  const std::size_t dot = name.find('.');
-  return dot != std::string_view::npos && name.find('*') < dot;
+std::optional<Level> TagNames::level_of_pattern(std::string_view name) {
+  const std::size_t star = name.find('*');
+  if (name.find('.', star) == std::string_view::npos) return std::nullopt;
+  if (star < name.find('.')) return Level::k0_8;
+  // A later star may belong to the tag, as in `filler.Table[2*3].Level`.
+  const auto is_of_a_name = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '_' || letter == '-' || letter == '.';
+  };
+  return std::ranges::all_of(name.substr(0, star), is_of_a_name) ? std::optional(Level::k0_9)
+                                                                 : std::nullopt;
 }
 
 std::vector<TagName> TagNames::expand(std::string_view pattern) const {
@@ -122,15 +132,23 @@ std::vector<TagName> TagNames::expand(std::string_view pattern) const {
     throw InputError(
         fmt::format("the name '{:.40}...' is longer than {} bytes", pattern, kMaxTagNameBytes));
   }
-  if (!is_pattern(pattern)) return {split(pattern)};
-  const std::size_t dot = pattern.find('.');
-  const std::string wanted(pattern.substr(0, dot));
-  std::vector<TagName> names;
-  for (const Controller& controller : plant_.controllers) {
-    if (fnmatch(wanted.c_str(), controller.name.c_str(), 0) != 0) continue;
-    names.push_back({controller.name, std::string(pattern.substr(dot + 1))});
+  if (!level_of_pattern(pattern)) return {split(pattern)};
+  const std::size_t first_dot = pattern.find('.', pattern.find('*'));
+  std::size_t last_dot = first_dot;
+  for (std::ptrdiff_t more = 0; plant_.rules >= Level::k0_9 && more < most_dots_; ++more) {
+    if (const std::size_t dot = pattern.find('.', last_dot + 1); dot < pattern.size() - 1)
+      last_dot = dot;
   }
-  if (names.empty()) throw InputError(fmt::format("no controller matches '{:.100}'", wanted));
+  std::vector<TagName> names;
+  for (std::size_t dot = last_dot; names.empty(); dot = pattern.rfind('.', dot - 1)) {
+    const std::string wanted(pattern.substr(0, dot));
+    for (const Controller& controller : plant_.controllers) {
+      if (fnmatch(wanted.c_str(), controller.name.c_str(), 0) != 0) continue;
+      names.push_back({controller.name, std::string(pattern.substr(dot + 1))});
+    }
+    if (names.empty() && dot == first_dot)
+      throw InputError(fmt::format("no controller matches '{:.100}'", wanted));
+  }
   return names;
 }
 

@@ -19,14 +19,18 @@ class TagNames {
 
   /// A controller's name may have dots too, so the longest that fits is taken. Throws InputError.
   [[nodiscard]] TagName split(std::string_view name) const;
-  /// The same, but a * before the first dot stands for any characters, and gives a name for each
-  /// controller that matches. A name may have kMaxTagNameBytes.
+  /// The same, but a * in the controller's part stands for any characters, and gives a name for
+  /// each controller that matches. That part is the longest which matches any, but under rules 0.8
+  /// it ends at the first dot after a *. A name may have kMaxTagNameBytes.
   [[nodiscard]] std::vector<TagName> expand(std::string_view pattern) const;
-  static bool is_pattern(std::string_view name);
+  /// The first level at which `name` is a pattern, if it is one.
+  static std::optional<Level> level_of_pattern(std::string_view name);
 
  private:
   const Plant& plant_;
   std::unordered_set<std::string_view> controllers_;
+  /// In any one of those names.
+  std::ptrdiff_t most_dots_ = 0;
 };
 
 /// Refuses an exposed tag that its program lacks, or that cannot be served as described.

@@ -469,9 +469,11 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   });
 }
 
-void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known) {
+void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known,
+                    bool (*only)(const Request&)) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     if (entry.stage != Stage::secure || entry.cycle > cycle) return std::nullopt;
+    if (only != nullptr && !only(*entry.request)) return std::nullopt;
     if (copies < needed && writes_values(*entry.request) && !(entry.is_alone && copies == 1))
       return std::nullopt;
     entry.request->copies = copies;

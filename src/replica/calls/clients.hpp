@@ -67,7 +67,9 @@ class Clients {
   void secured(Image& image, ScanId scan, std::uint8_t copies);
   /// The disks of so many `copies` have reached `cycle`. A write of values waits for `needed`.
   /// A write of a later cycle than `known` lacks a third seat's receipt.
-  void saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known);
+  /// With `only`, the other calls go on waiting.
+  void saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed, Cycle known,
+             bool (*only)(const Request&) = nullptr);
   void expire(Instant now);
 
   [[nodiscard]] bool empty() const { return count_ == 0; }

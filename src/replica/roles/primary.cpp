@@ -674,16 +674,31 @@ void Primary::confirm_writes() {
   const Cycle values = std::min(lasting, vouched);
   clients_.saved(values, disks, disks_needed(), receipts_.known());
   // Commands do not wait for the seats to vouch. A resume beside a silent host begins stopped.
-  const Cycle commands = restarts_unasked(copy_.context) ? lasting : settled;
-  if (values < commands) clients_.saved(commands, disks, UINT8_MAX, receipts_.known());
-  // Nor for a second disk that is known to fail. They end as they would with no standby.
+  const Cycle stops = restarts_unasked(copy_.context) ? lasting : settled;
+  if (values < stops) clients_.saved(stops, disks, UINT8_MAX, receipts_.known());
+  // Only a stop that a restart overlooks could run a machine unasked.
+  const auto is_no_stop = [](const Request& each) { return each.command != RunCommand::stop; };
+  if (stops < settled) clients_.saved(settled, disks, UINT8_MAX, receipts_.known(), is_no_stop);
+  confirm_beside_failing_disks();
+}
+
+/// Commands do not wait for disks that are known to fail. Their answers say how many have them.
+void Primary::confirm_beside_failing_disks() {
   const std::uint64_t working = group_.seats() & ~copy_.planner.failing_disks();
-  if (group_.size() == 0 || std::popcount(working) != 1) return;
-  const Feed* const standby = group_.find(*Bits(working));
   const Cycle patience = copy_.context.timing.scans_in(kPatienceWithDisk, 1);
-  clients_.saved(std::min(standby != nullptr ? standby->saved_cycle() : copy_.saved_cycle(),
-                          copy_.held.cycle - std::min(copy_.held.cycle, patience)),
-                 1, UINT8_MAX, receipts_.known());
+  const Cycle overdue = copy_.held.cycle - std::min(copy_.held.cycle, patience);
+  if (working == 0) {
+    // A reset or a change of program means nothing until it is stored.
+    const auto acts_at_once = [](const Request& each) {
+      return each.command == RunCommand::stop || each.command == RunCommand::start ||
+             each.force_command != ForceCommand::none;
+    };
+    clients_.saved(overdue, 0, UINT8_MAX, receipts_.known(), acts_at_once);
+  } else if (group_.size() != 0 && std::has_single_bit(working)) {
+    const Feed* const standby = group_.find(*Bits(working));
+    const Cycle saved = standby != nullptr ? standby->saved_cycle() : copy_.saved_cycle();
+    clients_.saved(std::min(saved, overdue), 1, UINT8_MAX, receipts_.known());
+  }
 }
 
 void Primary::on_kept(const wire::Kept& kept) {

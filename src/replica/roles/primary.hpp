@@ -87,6 +87,7 @@ class Primary {
   void tell_of_outputs();
   [[nodiscard]] std::uint8_t disks_needed() const;
   void confirm_writes();
+  void confirm_beside_failing_disks();
   void repeat_frames(Instant now);
   void review(Instant now, bool urgent);
   [[nodiscard]] bool may_offer(Instant now) const;

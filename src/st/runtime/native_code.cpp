@@ -1,10 +1,8 @@
 #include "st/runtime/native_code.hpp"
 
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -17,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/runtime/c_compiler.hpp"
+#include "st/runtime/code_cache.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::st {
@@ -24,87 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kDigestLength = 32;
-constexpr std::size_t kMaxLibraryBytes = 1U << 30;
-
-/// Held against other threads and processes. The kernel frees it if its holder dies.
-class FileLock {
- public:
-  explicit FileLock(const fs::path& path)
-      : file_(open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600)) {
-    if (file_ < 0) throw std::system_error(errno, std::generic_category(), path.string());
-    while (flock(file_, LOCK_EX) != 0 && errno == EINTR) {
-    }
-  }
-  ~FileLock() { close(file_); }
-  FileLock(const FileLock&) = delete;
-  FileLock& operator=(const FileLock&) = delete;
-
- private:
-  int file_;
-};
-
-/// An entry ends with a digest of its key and content, which the loader does not look at.
-std::string seal(const std::string& key, std::string_view library) {
-  return hex_digest(key + hex_digest(library));
-}
-
-bool is_intact(const fs::path& entry, const std::string& key) {
-  if (!fs::is_regular_file(entry)) return false;
-  const std::string content = read_file(entry, kMaxLibraryBytes);
-  if (content.size() < kDigestLength) return false;
-  return content.ends_with(
-      seal(key, std::string_view(content).substr(0, content.size() - kDigestLength)));
-}
-
-fs::path find_or_build(const CProgram& program, const std::string& key, const fs::path& folder) {
-  fs::path entry = fs::absolute(folder / (key + ".so"));
-  if (is_intact(entry, key)) return entry;
-  fs::create_directories(folder);
-  const FileLock lock(folder / (key + ".lock"));
-  if (is_intact(entry, key)) return entry;
-  const TemporaryFolder work(entry.parent_path());
-  const fs::path built = build_library(program, work.path());
-  const std::string library = read_file(built, kMaxLibraryBytes);
-  write_file(built, library + seal(key, library));
-  fs::rename(built, entry);
-  return entry;
-}
-
-/// The loader needs a file, whose pages the hosts of one machine then share.
-fs::path put_in_cache(const std::string& library, const fs::path& folder) {
-  fs::path entry = fs::absolute(folder / (hex_digest(library) + ".so"));
-  if (fs::is_regular_file(entry) && read_file(entry, kMaxLibraryBytes) == library) return entry;
-  fs::create_directories(folder);
-  const TemporaryFolder work(entry.parent_path());
-  write_file(work.path() / "draft", library);
-  fs::rename(work.path() / "draft", entry);
-  return entry;
-}
-
-/// The file from which each program's code was last loaded.
-class LoadedFiles {
- public:
-  void note(const std::string& id, const fs::path& file) {
-    const std::scoped_lock lock(mutex_);
-    files_[id] = file;
-  }
-
-  /// Empty unless it is still in memory.
-  fs::path find(const std::string& id) {
-    const std::scoped_lock lock(mutex_);
-    const auto found = files_.find(id);
-    if (found == files_.end()) return {};
-    void* const handle = dlopen(found->second.c_str(), RTLD_NOW | RTLD_NOLOAD);
-    if (handle == nullptr) return {};
-    dlclose(handle);
-    return found->second;
-  }
-
- private:
-  std::mutex mutex_;
-  std::map<std::string, fs::path> files_;
-} loaded_files;
+/// Where gcc works if the cache has no room. It is in memory.
+constexpr const char* kSpareFolder = "/dev/shm";
 
 /// Maps each page of a loaded library, so that its first scan takes no page faults.
 void touch(void* handle) {
@@ -125,6 +45,89 @@ void touch(void* handle) {
   dl_iterate_phdr(touch_if_it_is, library);
 }
 
+/// A shared library that is loaded.
+struct Library {
+  fs::path file;
+  /// While it lasts, that path leads to this library and to no other.
+  std::shared_ptr<void> hold;
+  std::shared_ptr<void> handle;
+};
+using LibraryPointer = std::shared_ptr<Library>;
+
+LibraryPointer load(const fs::path& file, std::shared_ptr<void> hold) {
+  void* const handle = dlopen(file.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (handle == nullptr)
+    throw std::runtime_error(fmt::format("cannot load a compiled program: {}", dlerror()));
+  touch(handle);
+  return std::make_shared<Library>(Library{file, std::move(hold), {handle, dlclose}});
+}
+
+/// The hosts of one machine share the pages of such a file.
+LibraryPointer load_entry(const fs::path& entry) {
+  return load(entry, keep_in_cache(entry));
+}
+
+LibraryPointer load_from_memory(std::string_view library) {
+  const int descriptor = memfd_create("vplc-program", MFD_CLOEXEC);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "memfd_create");
+  std::shared_ptr<void> hold(nullptr, [descriptor](void* /*none*/) { close(descriptor); });
+  // Not /proc/self, since the process that shows a program reads it too.
+  const fs::path file = fs::canonical("/proc/self") / "fd" / std::to_string(descriptor);
+  write_file(file, library);
+  return load(file, std::move(hold));
+}
+
+/// Null if it cannot be had in that way.
+LibraryPointer attempt(const auto& way) try { return way(); } catch (const std::runtime_error&) {
+  return nullptr;
+}
+
+/// The library of each program that is still in memory.
+class LoadedLibraries {
+ public:
+  void note(const std::string& id, const LibraryPointer& library) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(libraries_, [](const auto& each) { return each.second.expired(); });
+    libraries_[id] = library;
+  }
+
+  LibraryPointer find(const std::string& id) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = libraries_.find(id);
+    return found != libraries_.end() ? found->second.lock() : nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<Library>> libraries_;
+} loaded_libraries;
+
+/// Null if none was shipped, or it was built for another system's libraries and does not load.
+LibraryPointer load_shipped(const std::string& id, const CodeSource& source,
+                            const fs::path& folder) {
+  const std::optional<std::string> shipped = source ? source(id) : std::nullopt;
+  if (!shipped) return nullptr;
+  // A host that started from files has built the first revision's code, and needs it only once.
+  LibraryPointer library = loaded_libraries.find(id);
+  if (!library) library = attempt([&] { return load_entry(put_in_cache(*shipped, folder)); });
+  return library ? library : attempt([&] { return load_from_memory(*shipped); });
+}
+
+LibraryPointer load_built(const CProgram& program, const std::string& id, const fs::path& folder) {
+  const std::string key = hex_digest(id + c_compiler_identity());
+  try {
+    return load_entry(find_or_build(program, key, folder));
+  } catch (const std::runtime_error&) {
+    // A cache that is full or read-only costs only time. If this fails too, the first cause counts.
+    LibraryPointer library = attempt([&] {
+      const TemporaryFolder work(kSpareFolder);
+      return load_from_memory(read_file(build_library(program, work.path()), kMaxLibraryBytes));
+    });
+    if (!library) throw;
+    return library;
+  }
+}
+
 }  // namespace
 
 NativeCode::NativeCode(const CProgram& program, const CompileOptions& options)
@@ -133,32 +136,13 @@ NativeCode::NativeCode(const CProgram& program, const CompileOptions& options)
   std::optional<TemporaryFolder> own;
   const fs::path folder =
       options.cache_folder.empty() ? own.emplace().path() : options.cache_folder;
-  const auto shipped = options.code_source ? options.code_source(code_.id) : std::nullopt;
-  if (shipped) {
-    // A host that started from files has built the first revision's code, and needs it only once.
-    const fs::path in_memory = loaded_files.find(code_.id);
-    try {
-      // One that was built for another system's libraries may not load.
-      if (load(in_memory.empty() ? put_in_cache(*shipped, folder) : in_memory).empty()) return;
-    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
-      // A full disk has no room for it, but may still have that earlier build.
-    }
-  }
-  const std::string failure =
-      load(find_or_build(program, hex_digest(code_.id + c_compiler_identity()), folder));
-  if (!failure.empty()) throw std::runtime_error("cannot load a compiled program: " + failure);
-}
-
-std::string NativeCode::load(fs::path library) {
-  void* const handle = dlopen(library.c_str(), RTLD_NOW | RTLD_LOCAL);
-  if (handle == nullptr) return dlerror();
-  library_.reset(handle, dlclose);
-  touch(handle);
-  entry_ = reinterpret_cast<Entry>(dlsym(handle, "vplc_scan"));
+  LibraryPointer library = load_shipped(code_.id, options.code_source, folder);
+  if (!library) library = load_built(program, code_.id, folder);
+  entry_ = reinterpret_cast<Entry>(dlsym(library->handle.get(), "vplc_scan"));
   VPLC_INVARIANT(entry_ != nullptr);
-  loaded_files.note(code_.id, library);
-  code_.library = std::move(library);
-  return "";
+  loaded_libraries.note(code_.id, library);
+  code_.library = library->file;
+  library_ = std::move(library);
 }
 
 }  // namespace vplc::st

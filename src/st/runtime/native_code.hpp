@@ -1,5 +1,5 @@
 // Turns C into loaded machine code. The C compiler runs as a separate process, so it adds nothing
-// to a host's memory, and its results are cached in a folder that processes may share.
+// to a host's memory. Its results are cached, or else loaded from memory if the cache takes none.
 #pragma once
 
 #include <filesystem>
@@ -29,9 +29,6 @@ class NativeCode {
 
  private:
   using Entry = std::uint64_t (*)(std::uint8_t*, std::int64_t, std::uint8_t*, const vplc_services*);
-
-  /// Returns what went wrong, if anything.
-  std::string load(std::filesystem::path library);
 
   MachineCode code_;
   std::shared_ptr<void> library_;

@@ -18,21 +18,19 @@ constexpr Duration kLookEvery = 50ms;
 
 }  // namespace
 
-ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
-    : plant_(std::move(plant)),
-      map_(plant_->scada),
-      digest_(map_of(plant_->scada)),
-      readings_(map_.tags().size()) {
+ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant, PlantSource source)
+    : map_(plant->scada), digest_(map_of(plant->scada)), readings_(map_.tags().size()) {
   if (map_.tags().empty()) return;
-  subscription_.emplace(fixed(*plant_), map_.tags(), kInterval, nullptr, Subscription::For::host);
+  subscription_.emplace(std::move(source), map_.tags(), kInterval, nullptr,
+                        Subscription::For::host);
   std::map<std::string_view, std::uint32_t> places;
   for (std::uint32_t tag = 0; tag < map_.tags().size(); ++tag) {
     const std::string& name = map_.tags()[tag].controller;
     const auto [place, fresh] = places.try_emplace(name, sources_.size());
     source_of_.push_back(place->second);
-    if (fresh)
-      sources_.push_back({tag, plant_->controllers[plant_->controller_index(name)].period});
+    if (fresh) sources_.push_back({tag});
   }
+  follow(std::move(plant));
   publish({});
   thread_ = std::jthread([this](const std::stop_token& stop) {
     enter_background("modbus");
@@ -40,6 +38,18 @@ ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
       contain("a Modbus sample", [&] { publish(subscription_.value().next(kNever)); });
     }
   });
+}
+
+bool ModbusFeed::follow(std::shared_ptr<const plant::Plant> plant) {
+  const std::scoped_lock lock(mutex_);
+  if (plant == plant_) return true;
+  if (map_of(plant->scada) != digest_ || ModbusMap(plant->scada) != map_) return false;
+  for (Source& source : sources_) {
+    const std::string& name = map_.tags()[source.tag].controller;
+    source.period = plant->controllers[plant->controller_index(name)].period;
+  }
+  plant_.swap(plant);
+  return true;
 }
 
 bool ModbusFeed::is_replaced(std::uint64_t revision) {

@@ -1,4 +1,4 @@
-// The readings that a host's Modbus connections share, under one revision of the plant.
+// The readings that a host's Modbus connections share, for as long as the map stays the same.
 #pragma once
 
 #include <condition_variable>
@@ -14,10 +14,12 @@ namespace vplc::stream {
 /// Thread-safe. It subscribes for as long as it lives.
 class ModbusFeed {
  public:
-  /// Throws InputError if the plant's token cannot be read.
-  explicit ModbusFeed(std::shared_ptr<const plant::Plant> plant);
+  /// It has the map of `plant`, and looks for the controllers where `source` has them. Throws
+  /// InputError if the plant's token cannot be read.
+  ModbusFeed(std::shared_ptr<const plant::Plant> plant, PlantSource source);
 
-  [[nodiscard]] const plant::Plant& plant() const { return *plant_; }
+  /// Goes on with that plant if it has the same map. Otherwise it needs another feed.
+  bool follow(std::shared_ptr<const plant::Plant> plant);
   [[nodiscard]] const ModbusMap& map() const { return map_; }
 
   /// A reading for each slot. It waits until each is as new as whatever any host has told anybody
@@ -43,7 +45,6 @@ class ModbusFeed {
 
   void publish(const std::vector<std::uint32_t>& changed);
 
-  std::shared_ptr<const plant::Plant> plant_;
   ModbusMap map_;
   std::uint64_t digest_;
   std::optional<Subscription> subscription_;
@@ -51,6 +52,7 @@ class ModbusFeed {
   std::vector<std::uint32_t> source_of_;
   std::mutex mutex_;
   std::condition_variable has_news_;
+  std::shared_ptr<const plant::Plant> plant_;
   std::vector<Source> sources_;
   std::vector<Reading> readings_;
   MapEdition newest_map_;

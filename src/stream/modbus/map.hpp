@@ -27,6 +27,7 @@ struct Slot {
 
   [[nodiscard]] std::uint32_t size() const { return registers_of(type); }
   [[nodiscard]] bool is_stop(const Value& written) const;
+  bool operator==(const Slot&) const = default;
 };
 
 class ModbusMap {
@@ -41,6 +42,7 @@ class ModbusMap {
   /// False if the slot cannot hold that value.
   [[nodiscard]] bool put(const Slot& slot, const Reading& reading, std::span<Word> words) const;
   [[nodiscard]] Value get(const Slot& slot, std::span<const Word> words) const;
+  bool operator==(const ModbusMap&) const = default;
 
  private:
   std::vector<plant::TagName> tags_;

@@ -135,8 +135,9 @@ void ModbusServer::admit(Door& door) {
 std::shared_ptr<ModbusFeed> ModbusServer::feed(std::shared_ptr<const plant::Plant> plant) {
   std::shared_ptr<ModbusFeed> outdated;
   const std::scoped_lock lock(mutex_);
-  if (!feed_ || &feed_->plant() != plant.get()) {
-    outdated = std::exchange(feed_, std::make_shared<ModbusFeed>(std::move(plant)));
+  if (!feed_ || !feed_->follow(plant)) {
+    const auto in_effect = [description = description_] { return description().plant; };
+    outdated = std::exchange(feed_, std::make_shared<ModbusFeed>(std::move(plant), in_effect));
   }
   feed_used_at_ = os::now();
   return feed_;

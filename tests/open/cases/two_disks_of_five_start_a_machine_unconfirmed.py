@@ -1,5 +1,5 @@
-"""Of five hosts, three have full disks. A write is not confirmed, and `vplc start` fails but starts
-the machine.
+"""Of five hosts, three have full disks. A write needs a third disk there, and is not confirmed.
+`vplc start` needs none, and must say that it has started the machine.
 
 In the control two disks are full.
 """
@@ -24,8 +24,8 @@ def test():
         write, start = plant.run("write", "k0", "Setpoint", 222), plant.run("start", "k0")
         runs = plant.scans_on("k0")
         return (
-            write.returncode == 0 and (start.returncode == 0 or not runs),
-            "a confirmed write, and a start that says what it did",
+            (write.returncode == 0) == CONTROL and start.returncode == 0 and runs,
+            "a write that only three disks confirm, and a start that says what it did",
             (
                 f"exit {write.returncode} of the write, exit {start.returncode} of the start"
                 f" ({start.text}), and k0 {'RUNS' if runs else 'is stopped'}"
