@@ -13,6 +13,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | The tail is in stalls, and not in deaths | [Where the time goes](where-the-time-goes.md) |
 | Cost | A program marks the lines that it writes, and only those are compared and sent | [One image](compiler-memory.md), [the roofline](scan-roofline.md), [the kernel's share](transport.md), [huge pages](huge-pages.md), [the figures](figures-0.8.0.md) |
 | | A thread that has compiled a large program stays, to give its memory back | [A host's memory](where-a-hosts-memory-is.md) |
+| | The log stores no zeros, and a removed controller's image lies in a file of its own | [What the log leaves out](what-the-log-leaves-out.md) |
 | | A calm controller with no couplers probes neither itself nor its tie-breaker | [Needless probes](needless-probes.md) |
 | Scale | Crowded hosts pin their own lanes, and a slow lane wakes for all its copies at once | [300 hosts](three-hundred-hosts.md), [30 machines](thirty-machines.md) |
 | Deploys | A pull merges only what is certain | [Certain merges](certain-merges.md) |

@@ -125,8 +125,8 @@ std::size_t ring_bytes(const LaneSetup& lane) {
   return std::max(usual, images + record::kLaneRingBytes / 8);
 }
 
-/// A lane or the store that ran out of memory would end the host, and every host gets the same
-/// deploy. So a host takes no program unless it has the memory for images of so many `bytes`.
+/// Where memory runs out, the kernel may end the host, and every host gets the same deploy. So a
+/// host takes no program unless it has the memory for images of so many `bytes`.
 void require_memory_for(std::size_t bytes) {
   // A copy holds its image in four buffers, the store in four, and the flight recorder in two.
   // Some of those grow by half.
@@ -326,6 +326,7 @@ void Host::Parts::start_flusher(const plant::Plant& plant) {
   // A controller that the plant lacks runs nowhere, so this disk misses none of its starts.
   log.doubt_all_but(
       [&](std::uint32_t id) { return slots.contains(id) || !plant.has_controller(id); });
+  log.file_away([&](std::uint32_t id) { return !slots.contains(id) && !plant.has_controller(id); });
   unseated = log.moves();
   std::erase_if(unseated, [&](const auto& each) { return plant.has_controller(each.first); });
   std::vector<store::Slot*> all_slots;
@@ -540,8 +541,18 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index, bool onl
   if (only_seats && arriving.empty() && std::ranges::none_of(changes, removes)) return;
   lock.unlock();
   parts.flusher->stop();
-  lock.lock();
   std::exception_ptr failure;
+  // This waits for the disk, so `take_seat` must find it done.
+  std::erase_if(arriving, [&](const auto& each) {
+    try {
+      parts.log.recall(each.first);
+      return false;
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+      return true;
+    }
+  });
+  lock.lock();
   for (auto& [number, change] : changes) {
     for (const std::uint32_t id : change.removed) {
       if (removed.contains(id)) {
@@ -655,24 +666,30 @@ void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_
   call->as_newest = as_newest;
   call->offered = edition_of(loaded);
   call->offered.provenance = provenance;
-  if (const std::size_t bytes = loaded.initial_image->size();
-      bytes > parts_->slots.at(controller).room() && !offered(controller, call->offered.id))
+  const std::uint64_t edition = call->offered.id;
+  const bool is_new = !offered(controller, edition);
+  store::Slot& slot = parts_->slots.at(controller);
+  if (const std::size_t bytes = loaded.initial_image->size(); bytes > slot.room() && is_new)
     require_memory_for(bytes + parts_->bytes_to_come(controller));
-  parts_->flight_recorder.learn(controller, call->offered.id, loaded.program, as_newest);
+  slot.prepare_offer(*call);
+  parts_->flight_recorder.learn(controller, edition, loaded.program, as_newest);
+  Parts::Seated& seated = parts_->seated.at(controller);
   {
     const std::scoped_lock lock(parts_->offers_mutex);
-    Parts::Seated& seated = parts_->seated.at(controller);
     // Sources that differ only in their lines are one edition, and faults name the newest's.
-    if (as_newest || !seated.offered.contains(call->offered.id)) {
-      seated.offered[call->offered.id] = loaded;
-    }
-    seated.withdrawn.erase(call->offered.id);
+    if (as_newest || is_new) seated.offered[edition] = loaded;
+    seated.withdrawn.erase(edition);
     call->io = seated.place.io;
   }
-  parts_->slots.at(controller).prepare_offer(*call);
   call->deadline = os::now() + kPatienceWithLane;
-  if (submit_and_wait(controller, call) == replica::Outcome::done) return;
-  throw std::runtime_error("a lane was too busy to take a program");
+  const replica::Outcome outcome = submit_and_wait(controller, call);
+  if (outcome == replica::Outcome::done) return;
+  // After any other outcome, the lane may yet take it.
+  if (outcome == replica::Outcome::busy && is_new) {
+    const std::scoped_lock lock(parts_->offers_mutex);
+    seated.offered.erase(edition);
+  }
+  throw std::runtime_error("a lane was too busy to take a program, or had no memory for it");
 }
 
 void Host::keep_only(const std::set<std::uint64_t>& editions) {

@@ -187,6 +187,11 @@ void LaneThread::read_mail() {
   }
   for (const std::size_t end = queued_; dequeued_ != end; ++dequeued_) {
     const Queued& queued = queue_[dequeued_ % kMaxQueuedCalls];
+    if (queued.call->kind == Call::Kind::offer &&
+        !lane_->make_room(queued.controller, queued.call->offered.initial_image->size())) {
+      queued.call->finish(replica::Outcome::busy);
+      continue;
+    }
     slot_of(queued.controller).take_offer(*queued.call);
     lane_->submit(queued.controller, *queued.call);
   }

@@ -309,6 +309,11 @@ void Lane::run_round(std::span<const Due> due, Instant drained) {
   services_->outbox.flush();
 }
 
+bool Lane::make_room(std::uint32_t controller, std::size_t program_bytes) {
+  const Entry* const entry = find(controller);
+  return entry == nullptr || seats_[entry->index]->make_room(program_bytes);
+}
+
 void Lane::submit(std::uint32_t controller, Request& request) {
   if (!with_seat(controller, [&](Seat& seat) { seat.submit(request); })) {
     request.finish(Outcome::not_primary);

@@ -93,6 +93,9 @@ class Lane {
   /// queued. Returns when to call again, which may be at once.
   Instant poll(Instant drained);
 
+  /// See Seat::make_room.
+  [[nodiscard]] bool make_room(std::uint32_t controller, std::size_t program_bytes);
+
   // Call `poll` after any of these.
   void submit(std::uint32_t controller, Request& request);
   void on_saved(std::uint32_t controller, const Checkpoint& checkpoint);

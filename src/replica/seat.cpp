@@ -238,7 +238,7 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
     return context_.to_seat(wire::seat_of(sync.epoch), wire::Survey{context_.spec.seat});
   }
   if (!copy_) {
-    copy_ = std::make_unique<Copy>(context_, storage_);
+    if (arrived < lacked_memory_at_ + kWaitForMemory || !make_copy()) return;
     take(Turn::give_up);
   }
   if (const auto* candidate = std::get_if<Candidate>(&role_);
@@ -543,7 +543,7 @@ void Seat::take(Turn turn) {
 
 void Seat::launch(const Launch& launch) {
   drop_copy();
-  copy_ = std::make_unique<Copy>(context_, storage_);
+  if (!make_copy()) return starter_.wake();
   copy_->image.load(launch.state);
   storage_.agree_to(launch.from.epoch, copy_->ledger().birth, copy_->ledger().pedigree,
                     launch.is_resume);
@@ -561,6 +561,21 @@ void Seat::launch(const Launch& launch) {
                       spec.io);
   }
   role_.emplace<Primary>(*copy_, Turn::stay);
+}
+
+bool Seat::make_copy() try {
+  copy_ = std::make_unique<Copy>(context_, storage_);
+  return true;
+} catch (const std::bad_alloc&) {
+  lacked_memory_at_ = context_.now();
+  return false;
+}
+
+bool Seat::make_room(std::size_t program_bytes) try {
+  if (copy_) copy_->reserve(program_bytes);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 void Seat::drop_copy() {

@@ -33,6 +33,8 @@ class Seat {
   /// Must follow `poll` before anything else does. Sends the record, if that was a scan.
   void dispatch(Instant now);
   void submit(Request& request);
+  /// Takes the memory that an offer of so large an image needs. False if there is too little.
+  [[nodiscard]] bool make_room(std::size_t program_bytes);
   void on_saved(const Checkpoint& checkpoint);
   void on_start_saved(const StartRecord& record) { storage_.on_start_saved(record); }
   void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
@@ -106,6 +108,8 @@ class Seat {
 
   void take(Turn turn);
   void launch(const Launch& launch);
+  /// False if there is no memory for it. To the other seats, that is a host which is away.
+  bool make_copy();
   void drop_copy();
 
   Context context_;
@@ -121,6 +125,8 @@ class Seat {
   bool in_run_ = false;
   /// When its starter last had a turn.
   Instant surveyed_at_ = Instant::min();
+  /// When it last had no memory for a copy.
+  Instant lacked_memory_at_ = Instant::min();
   /// The seats whose last report was of a live copy with another fingerprint.
   std::uint64_t built_otherwise_ = 0;
   /// See SeatStatus::started.

@@ -15,9 +15,11 @@ class ChangedStretches {
   /// `copy` allocates nothing for a state of up to this size.
   void reserve(std::size_t bytes) { changed_.reserve(count_for(bytes)); }
 
-  /// Makes `to` equal to `from`. The first time, all counts as changed.
+  /// Makes `to` equal to `from`. The first time, all counts as changed. If this throws,
+  /// `to` is as it was.
   void copy(ByteView from, Bytes& to) {
     if (from.size() != to.size() || changed_.empty()) {
+      reserve(from.size());
       to.assign(from.begin(), from.end());
       changed_.assign(count_for(from.size()), true);
       return;
@@ -29,6 +31,9 @@ class ChangedStretches {
       changed_[at / kBytes] = true;
     }
   }
+
+  /// For when what `take` gave has not reached the log.
+  void mark_all() { changed_.assign(changed_.size(), true); }
 
   /// What may have changed of `parts` since the last call. They count from `base` in the state.
   std::vector<Region> take(const std::vector<Region>& parts, std::size_t base) {

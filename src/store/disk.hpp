@@ -31,8 +31,12 @@ class Disk {
   virtual std::error_code replace(const Pieces& pieces) = 0;
   /// An error if somebody else has removed, renamed or cut the file.
   virtual std::error_code check() { return {}; }
-  /// Writes another file beside it, which is never read.
+  /// Writes another file beside it.
   virtual std::error_code set_aside(const std::string& name, ByteView bytes) = 0;
+  /// The whole of such a file, or nothing if there is none. Throws if it cannot be read.
+  virtual std::optional<Bytes> read_aside(const std::string& name) = 0;
+  /// After an error or a crash, it may still be there.
+  virtual void remove_aside(const std::string& name) = 0;
 };
 
 }  // namespace vplc::store

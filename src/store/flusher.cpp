@@ -31,6 +31,13 @@ std::vector<std::uint32_t> controllers_of(const std::vector<Slot*>& slots) {
   return controllers;
 }
 
+bool collect(Slot& slot, Log& log) try {
+  slot.collect(log);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
 }  // namespace
 
 Flusher::Flusher(Log& log, std::vector<Slot*> slots, std::function<void()> on_confirmed)
@@ -101,15 +108,17 @@ void Flusher::flush() {
   flushing_since_ = began;
   std::error_code error;
   bool writes = false;
+  bool has_all = true;
   auto next = slots_.begin();
   do {
     while (next != slots_.end() && log_.unflushed_bytes() < kFullFrameBytes)
-      (*next++)->collect(log_);
+      has_all = collect(**next++, log_) && has_all;
     log_.note_recovery(seated_);
     writes = writes || log_.unflushed_bytes() > kFrameHeaderBytes;
     error = log_.flush();
   } while (!error && next != slots_.end());
-  error_ = error.value();
+  // To the lanes, a state that there is no memory for is one that the disk refuses.
+  error_ = error || has_all ? error.value() : ENOMEM;
   const Duration took = os::now() - began;
   slow_since_ = took > kSlow ? std::min(slow_since_.load(), began) : kNever;
   if (writes) wrote_at_ = began + took;
@@ -117,7 +126,7 @@ void Flusher::flush() {
     sluggish_writes_ = took > kSluggish ? sluggish_writes_ + 1 : 0;
   flushed_from_ = began;
   flushing_since_ = kNever;
-  if (error_ != 0) return;
+  if (error) return;
   bool news = false;
   for (Slot* slot : slots_) news = slot->confirm() || news;
   if (news) on_confirmed_();

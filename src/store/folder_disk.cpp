@@ -26,6 +26,17 @@ bool write_all(const os::Descriptor& file, ByteView bytes) {
   return true;
 }
 
+Bytes read_all(const os::Descriptor& file, const std::string& what) {
+  Bytes bytes(os::checked(lseek(file.get(), 0, SEEK_END), what));
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        os::checked(pread(file.get(), bytes.data() + done, bytes.size() - done, done), what);
+    if (count == 0) bytes.resize(done);
+    done += count;
+  }
+  return bytes;
+}
+
 os::Descriptor open_folder(const std::filesystem::path& path) {
   return os::Descriptor(
       os::checked(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path.native()));
@@ -75,13 +86,7 @@ std::optional<Bytes> FolderDisk::read() {
   // The last process may have died between a write and its sync.
   os::checked(fdatasync(log_.get()), what);
   os::checked(fsync(folder_.get()), what);
-  Bytes bytes(os::checked(lseek(log_.get(), 0, SEEK_END), what));
-  for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t count =
-        os::checked(pread(log_.get(), bytes.data() + done, bytes.size() - done, done), what);
-    if (count == 0) bytes.resize(done);
-    done += count;
-  }
+  Bytes bytes = read_all(log_, what);
   log_bytes_ = bytes.size();
   return bytes;
 }
@@ -130,6 +135,17 @@ std::error_code FolderDisk::set_aside(const std::string& name, ByteView bytes) {
   const bool written =
       file && write_all(file, bytes) && fdatasync(file.get()) == 0 && fsync(folder_.get()) == 0;
   return written ? std::error_code() : last_error();
+}
+
+std::optional<Bytes> FolderDisk::read_aside(const std::string& name) {
+  const std::string what = path_ / name;
+  const int opened = openat(folder_.get(), name.c_str(), O_RDONLY | O_CLOEXEC);
+  if (opened < 0 && errno == ENOENT) return std::nullopt;
+  return read_all(os::Descriptor(os::checked(opened, what)), what);
+}
+
+void FolderDisk::remove_aside(const std::string& name) {
+  unlinkat(folder_.get(), name.c_str(), 0);
 }
 
 std::error_code FolderDisk::replace(const Pieces& pieces) {

@@ -22,6 +22,8 @@ class FolderDisk final : public Disk {
   std::error_code replace(const Pieces& pieces) override;
   std::error_code check() override;
   std::error_code set_aside(const std::string& name, ByteView bytes) override;
+  std::optional<Bytes> read_aside(const std::string& name) override;
+  void remove_aside(const std::string& name) override;
 
  private:
   void renew_deleted_folder();

@@ -8,7 +8,9 @@
 #include <utility>
 
 #include "base/digest.hpp"
+#include "base/make_room.hpp"
 #include "store/ledger_record.hpp"
+#include "store/log_record.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::store {
@@ -20,100 +22,6 @@ constexpr std::size_t kStretchBytes = 1024;
 /// In the year 2116. A wire::Reader refuses any later one, and a wrong clock can give that.
 constexpr Duration kLatestTime = Duration::max() / 2;
 constexpr std::uint32_t kFirstLabelledVersion = 3;
-
-struct Record {
-  /// The first two are of format 1. The `joined` ones are of formats 1 and 2, whose states had the
-  /// ledger in front of the image. Those four are only read.
-  enum class Kind : std::uint8_t {
-    old_start,
-    old_whole,
-    joined_changes,
-    start,
-    joined_whole,
-    stamp,
-    ids,
-    whole,
-    changes,
-    label,
-    /// A start that has a pedigree.
-    resumed_start,
-    /// One that has holds and a move too.
-    full_start,
-    /// And a receipt.
-    receipted_start,
-    /// And a membership.
-    seated_start,
-    last = seated_start
-  };
-
-  Kind kind = Kind::start;
-  std::uint32_t controller = 0;
-  replica::Checkpoint checkpoint;
-  std::uint64_t serial = 0;
-  Duration saved_at{};
-  ByteView layout;
-  /// The image, a run of wire::Patch, or the old ids that release 0.5.0 kept. The `ids` beside
-  /// a label are the log's id and its host's name, which every earlier release passes over.
-  ByteView bytes;
-  /// The ledger's record, or a run of wire::Patch for it.
-  ByteView ledger;
-  replica::StartRecord start;
-  /// `start.memory` as a number. Format 2 had one more, for a whole log that had been copied.
-  std::uint8_t memory = 0;
-  /// Of a label, whose `bytes` are the plant's id.
-  wire::LogOrigin origin = wire::LogOrigin::unknown;
-  std::uint64_t move = 0;
-
-  [[nodiscard]] bool is_start() const {
-    return kind == Kind::start || kind == Kind::old_start || kind == Kind::resumed_start ||
-           kind >= Kind::full_start;
-  }
-  [[nodiscard]] bool is_patch() const {
-    return kind == Kind::changes || kind == Kind::joined_changes;
-  }
-
-  static void fields(auto& m, auto& io) {
-    io(m.kind, m.controller);
-    if (m.kind == Kind::stamp) return io(m.saved_at);
-    if (m.kind == Kind::label) return io(m.bytes, m.origin);
-    if (m.kind == Kind::ids) return io(m.bytes);
-    if (m.kind == Kind::old_start) return io(m.start.started);
-    if (m.kind == Kind::resumed_start) io(m.start.pedigree);
-    if (m.kind >= Kind::full_start) io(m.start.pedigree, m.start.holds, m.move);
-    if (m.kind >= Kind::receipted_start) io(m.start.receipt);
-    if (m.kind == Kind::seated_start) io(m.start.membership);
-    if (m.is_start()) {
-      return io(m.start.started, m.start.abandoned, m.start.birth, m.memory, m.start.seats);
-    }
-    io(m.checkpoint.epoch, m.checkpoint.scan, m.checkpoint.final, m.serial, m.saved_at, m.bytes);
-    if (m.kind == Kind::whole || m.kind == Kind::changes) io(m.ledger);
-    if (m.is_patch()) return;
-    io(m.layout);
-    if (m.kind != Kind::old_whole) io(m.checkpoint.birth);
-  }
-};
-
-Record start_record(std::uint32_t controller, const Entry& entry) {
-  const bool is_resumed = entry.on_disk.start.pedigree != wire::Pedigree();
-  const bool is_full = entry.move != 0 || entry.on_disk.start.holds != wire::Holds();
-  return {.kind = entry.on_disk.start.membership           ? Record::Kind::seated_start
-                  : entry.on_disk.start.receipt.cycle != 0 ? Record::Kind::receipted_start
-                  : is_full                                ? Record::Kind::full_start
-                  : is_resumed                             ? Record::Kind::resumed_start
-                                                           : Record::Kind::start,
-          .controller = controller,
-          .start = entry.on_disk.start,
-          .memory = static_cast<std::uint8_t>(entry.on_disk.start.memory),
-          .move = entry.move};
-}
-
-Record whole_record(std::uint32_t controller, const Entry& entry) {
-  const ByteView layout(reinterpret_cast<const std::uint8_t*>(entry.layout.data()),
-                        entry.layout.size());
-  return {Record::Kind::whole, controller,         entry.on_disk.checkpoint,
-          entry.serial,        entry.saved_at,     layout,
-          entry.image,         entry.ledger_record};
-}
 
 bool has_run(const Entry& entry) {
   return entry.has_state() || entry.on_disk.start.started != wire::Epoch::none;
@@ -153,33 +61,13 @@ void take_start(Entry& entry, const replica::StartRecord& record) {
   raise_start(entry, before);
 }
 
-void append(Bytes& batch, const Record& record) {
-  constexpr std::size_t kMostOtherBytes = 256;
-  const std::size_t start = batch.size();
-  batch.resize(start + kMostOtherBytes + record.layout.size() + record.bytes.size() +
-               record.ledger.size());
-  wire::Writer writer(ByteSpan(batch).subspan(start));
-  writer(record);
-  batch.resize(start + writer.written().size());
-}
-
-/// Adds a frame to a piece of a file that begins at `offset`.
-void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
-                  std::initializer_list<Record> records) {
-  const std::size_t start = piece.size();
-  piece.resize(start + kFrameHeaderBytes);
-  for (const Record& record : records) append(piece, record);
-  seal_frame(ByteSpan(piece).subspan(start), offset + start, generation);
-}
-
 wire::Memory memory_in(const Record& record) {
   const auto memory = static_cast<wire::Memory>(record.memory);
   return memory <= wire::Memory::last ? memory : wire::Memory::whole;
 }
 
-/// Makes `stored` equal to `state`, and adds the patches that do so to `patches`. Both begin at
-/// `offset`.
-void absorb_changes(ByteView state, ByteSpan stored, Bytes& patches, std::size_t offset = 0) {
+/// Adds the patches that make `stored` equal to `state`. Both begin at `offset`.
+void find_changes(ByteView state, ByteView stored, Bytes& patches, std::size_t offset = 0) {
   const auto differs = [&](std::size_t at) {
     // The constant size lets the compiler compare in line.
     return at + kPieceBytes <= state.size()
@@ -201,7 +89,15 @@ void absorb_changes(ByteView state, ByteSpan stored, Bytes& patches, std::size_t
     const ByteView run = state.subspan(first, end - first);
     wire::append_patch(patches,
                        {.offset = static_cast<std::uint32_t>(offset + first), .bytes = run});
-    copy_bytes(run, &stored[first]);
+  }
+}
+
+/// Quicker than wire::apply_patches, for those that `find_changes` has made.
+void take_changes(ByteView patches, ByteSpan stored) {
+  for (wire::Reader reader(patches); reader.more();) {
+    wire::Patch patch;
+    reader(patch);
+    copy_bytes(patch.bytes, &stored[patch.offset]);
   }
 }
 
@@ -360,9 +256,7 @@ bool Log::replay(ByteView records) {
     }
     if (!record.is_patch()) {
       give_birth(entry, record.checkpoint.birth);
-      entry.layout.assign(record.layout.begin(), record.layout.end());
-      entry.image.assign(record.bytes.begin(), record.bytes.end());
-      entry.ledger_record.assign(record.ledger.begin(), record.ledger.end());
+      if (!take_whole(record, entry)) return false;
     } else if ((entry.has_state() || !entry.image.empty()) && record.serial == entry.serial + 1) {
       wire::apply_patches(record.bytes, entry.image, [](Region) {});
       wire::apply_patches(record.ledger, entry.ledger_record, [](Region) {});
@@ -388,9 +282,23 @@ const Entry* Log::find(std::uint32_t controller) const {
 void Log::set_aside(std::uint32_t controller) {
   const Entry* const entry = find(controller);
   if (entry == nullptr || !entry->has_state()) return;
-  Bytes& file = aside_[fmt::format("retained.aside-{}-{}", controller, entry->saved_at.count())];
-  file = preamble(format_at(level_));
-  append_frame(file, 0, 1, {start_record(controller, *entry), whole_record(controller, *entry)});
+  Bytes file = log_of(controller, *entry);
+  aside_[fmt::format("retained.aside-{}-{}", controller, entry->saved_at.count())] =
+      std::move(file);
+}
+
+Bytes Log::log_of(std::uint32_t controller, const Entry& entry) {
+  const Level level = level_;
+  Bytes file = preamble(format_at(level));
+  append_frame(file, 0, 1,
+               {start_record(controller, entry), whole_record(controller, entry, level, patches_)});
+  return file;
+}
+
+void Log::append_start(std::uint32_t controller, const Entry& entry) try {
+  append(batch_, start_record(controller, entry));
+} catch (const std::bad_alloc&) {
+  file_bytes_.reset();  // The entry has changed already, and a rewrite has all of it.
 }
 
 Entry& Log::entry_of(std::uint32_t controller, wire::Birth birth, const wire::Pedigree& pedigree) {
@@ -399,7 +307,7 @@ Entry& Log::entry_of(std::uint32_t controller, wire::Birth birth, const wire::Pe
   if (is_displaced(entry, birth, pedigree)) set_aside(controller);
   give_birth(entry, birth, pedigree);
   // A state's record would not do that when it is read back.
-  if (had_rival) append(batch_, start_record(controller, entry));
+  if (had_rival) append_start(controller, entry);
   return entry;
 }
 
@@ -410,39 +318,51 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
   raise_level(std::min(ledger.level, kNewestLevel));
   saved_at = std::clamp(saved_at, -kLatestTime, kLatestTime);
   Entry& entry = entry_of(controller, checkpoint.birth, ledger.pedigree);
+  encode_ledger(ledger, ledger_record_);
+  // Each branch takes all its memory before it changes the entry.
+  if (entry.layout != layout || entry.image.size() != image.size() ||
+      entry.ledger_record.size() != ledger_record_.size()) {
+    make_room(entry.layout, layout.size());
+    make_room(entry.image, image.size());
+    make_room(entry.ledger_record, ledger_record_.size());
+    const Record record =
+        without_zeros({Record::Kind::whole, controller, checkpoint, entry.serial + 1, saved_at,
+                       bytes_of(layout), image, ledger_record_},
+                      level_, patches_);
+    append(batch_, record);
+    entry.layout = layout;
+    entry.image.assign(image.begin(), image.end());
+    entry.stored_bytes = record.size();
+    entry.file_digest.clear();
+  } else {
+    patches_.clear();
+    const Region all{0, static_cast<std::uint32_t>(image.size())};
+    for (const auto [offset, size] : parts != nullptr ? std::span(*parts) : std::span(&all, 1)) {
+      find_changes(image.subspan(offset, size), ByteView(entry.image).subspan(offset, size),
+                   patches_, offset);
+    }
+    ledger_patches_.clear();
+    find_changes(ledger_record_, entry.ledger_record, ledger_patches_);
+    append(batch_, {Record::Kind::changes, controller, checkpoint, entry.serial + 1, saved_at,
+                    ByteView{}, patches_, ledger_patches_});
+    take_changes(patches_, entry.image);
+  }
+  entry.ledger_record = ledger_record_;
   entry.on_disk.checkpoint = checkpoint;
   entry.on_disk.checkpoint.urgent = false;
   entry.saved_at = saved_at;
   ++entry.serial;
-  encode_ledger(ledger, ledger_record_);
-  if (entry.layout != layout || entry.image.size() != image.size() ||
-      entry.ledger_record.size() != ledger_record_.size()) {
-    entry.layout = layout;
-    entry.image.assign(image.begin(), image.end());
-    entry.ledger_record = ledger_record_;
-    append(batch_, whole_record(controller, entry));
-    return;
-  }
-  patches_.clear();
-  const Region all{0, static_cast<std::uint32_t>(image.size())};
-  for (const auto [offset, size] : parts != nullptr ? std::span(*parts) : std::span(&all, 1)) {
-    absorb_changes(image.subspan(offset, size), ByteSpan(entry.image).subspan(offset, size),
-                   patches_, offset);
-  }
-  ledger_patches_.clear();
-  absorb_changes(ledger_record_, entry.ledger_record, ledger_patches_);
-  append(batch_, {Record::Kind::changes, controller, checkpoint, entry.serial, saved_at, ByteView{},
-                  patches_, ledger_patches_});
 }
 
 void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {
   if (record.membership) raise_level(Level::k0_8);
   Entry& entry = entry_of(controller, record.birth, record.pedigree);
   take_start(entry, record);
-  append(batch_, start_record(controller, entry));
+  append_start(controller, entry);
 }
 
 void Log::take_seat(std::uint32_t controller, const Past& past, std::size_t seat) {
+  recall(controller);
   if (past.move == 0) return;
   Entry& entry = entries_[controller];
   if (entry.move >= past.move) return;
@@ -454,7 +374,7 @@ void Log::take_seat(std::uint32_t controller, const Past& past, std::size_t seat
   }
   entry.move = past.move;
   entry.on_disk.start.receipt = {};  // Seats may have other numbers now.
-  append(batch_, start_record(controller, entry));
+  append_start(controller, entry);
 }
 
 std::map<std::uint32_t, std::uint64_t> Log::moves() const {
@@ -470,7 +390,7 @@ void Log::doubt_all_but(const std::function<bool(std::uint32_t)>& is_seated) {
     wire::Memory& memory = entry.on_disk.start.memory;
     if (memory != wire::Memory::whole || is_seated(controller)) continue;
     memory = wire::Memory::partial;
-    append(batch_, start_record(controller, entry));
+    append_start(controller, entry);
   }
 }
 
@@ -503,15 +423,15 @@ std::error_code Log::write_batch() {
 
 std::error_code Log::flush() {
   std::size_t state_bytes = 0;
-  for (const auto& [controller, entry] : entries_) {
-    state_bytes += entry.image.size() + entry.ledger_record.size() + entry.layout.size();
-  }
+  for (const auto& [controller, entry] : entries_) state_bytes += entry.stored_bytes;
   const std::size_t limit = slack_bytes_ + room_for(state_bytes);
   if (version_ != format_at(level_)) file_bytes_.reset();
   const Bytes inherited = std::exchange(inherited_frame_, {});
   if (file_bytes_ && !inherited.empty() && disk_.write_again(inherited)) file_bytes_.reset();
   std::error_code error = write_aside();
+  if (!error && file_bytes_) file_removed();
   if (!error) error = !file_bytes_ || *file_bytes_ > limit ? rewrite() : write_batch();
+  if (!error) remove_recalled();
   // After a failed sync the kernel may have dropped the pages, and will not say so again.
   if (error) file_bytes_.reset();
   batch_.resize(kFrameHeaderBytes);
@@ -525,9 +445,10 @@ Position Log::position() const {
   return position_;
 }
 
-std::error_code Log::rewrite() {
+std::error_code Log::rewrite() try {
   ++generation_;
-  version_ = format_at(level_);
+  const Level level = level_;
+  version_ = format_at(level);
   const Bytes id(plant_id_.begin(), plant_id_.end());
   if (log_id_ == 0 && !host_name_.empty()) {
     std::random_device entropy;
@@ -547,16 +468,19 @@ std::error_code Log::rewrite() {
                    {{.kind = Record::Kind::label, .bytes = id, .origin = origin_},
                     {.kind = Record::Kind::ids, .bytes = host}});
     } else {
-      const auto& [controller, entry] = *next++;
+      auto& [controller, entry] = *next++;
+      const Record whole = whole_record(controller, entry, level, patches_);
+      entry.stored_bytes = whole.size();
       batch_.clear();
-      append_frame(batch_, offset, generation_,
-                   {start_record(controller, entry), whole_record(controller, entry)});
+      append_frame(batch_, offset, generation_, {start_record(controller, entry), whole});
     }
     offset += batch_.size();
     return batch_;
   });
   file_bytes_ = offset;
   return error;
+} catch (const std::bad_alloc&) {
+  return std::make_error_code(std::errc::not_enough_memory);
 }
 
 }  // namespace vplc::store

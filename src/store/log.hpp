@@ -12,11 +12,14 @@
 //   that is known to be an older copy.
 // - A state is replaced by one of another birth, or a rival run, only once it is in a file of its
 // own.
+// - A removed controller's image leaves the log only once it is in a file of its own, and that
+//   file goes only once the log has the image again.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "replica/platform.hpp"
 #include "replica/state/ledger.hpp"
@@ -40,7 +43,12 @@ struct Entry {
   std::uint64_t serial = 0;
   /// The latest Past::move after which the host has had a seat.
   std::uint64_t move = 0;
+  /// About what its last whole record has taken.
+  std::size_t stored_bytes = 0;
+  /// Of the file that has `layout` and `image` instead, while the plant lacks the controller.
+  std::string file_digest;
 
+  [[nodiscard]] bool is_filed() const { return !file_digest.empty(); }
   [[nodiscard]] bool has_state() const { return !ledger_record.empty(); }
   /// The stored fields, or a blank ledger if there is no state.
   [[nodiscard]] replica::Ledger ledger() const;
@@ -86,7 +94,8 @@ class Log {
   /// How the file was found.
   [[nodiscard]] Condition condition() const { return condition_; }
 
-  /// If `parts` are given, changes to the rest of the image may be left out.
+  /// If `parts` are given, changes to the rest of the image may be left out. If memory runs out,
+  /// the state before stays whole.
   void put_state(std::uint32_t controller, const replica::Checkpoint& checkpoint, Duration saved_at,
                  std::string_view layout, ByteView image, const replica::Ledger& ledger = {},
                  const std::vector<Region>* parts = nullptr);
@@ -94,7 +103,13 @@ class Log {
   /// Copies the controller's state, if it has one, to a file of its own.
   void set_aside(std::uint32_t controller);
   /// The host takes that seat. It sets aside what it knows from before it was given the seat.
+  /// It begins with `recall`.
   void take_seat(std::uint32_t controller, const Past& past, std::size_t seat);
+  /// From level 0.9, the next flushes move these controllers' images to files of their own.
+  void file_away(const std::function<bool(std::uint32_t)>& is_removed);
+  /// Brings such an image back. If its file is missing or damaged, the controller's state counts as
+  /// lost. Throws if the file cannot be read.
+  void recall(std::uint32_t controller);
   /// By controller, the Entry::move of each that has run.
   [[nodiscard]] std::map<std::uint32_t, std::uint64_t> moves() const;
   /// Other hosts have the seats of the other controllers, so those may start without this disk.
@@ -116,6 +131,11 @@ class Log {
   bool replay(ByteView records);
   /// The controller's entry, which is a new one if it had another birth or a rival run.
   Entry& entry_of(std::uint32_t controller, wire::Birth birth, const wire::Pedigree& pedigree);
+  void append_start(std::uint32_t controller, const Entry& entry);
+  /// A whole file that has only that state.
+  Bytes log_of(std::uint32_t controller, const Entry& entry);
+  void file_removed();
+  void remove_recalled();
   std::error_code write_aside();
   std::error_code write_batch();
   std::error_code rewrite();
@@ -140,6 +160,9 @@ class Log {
   std::map<std::uint32_t, Entry> entries_;
   /// Files that are yet to be written, by name.
   std::map<std::string, Bytes> aside_;
+  /// The controllers whose files are yet to be written, and to be removed.
+  std::set<std::uint32_t> to_file_;
+  std::set<std::uint32_t> recalled_;
   std::atomic<bool> has_set_aside_ = false;
   bool is_new_ = false;
   Condition condition_ = Condition::intact;

@@ -36,6 +36,13 @@ struct MemoryDisk : Disk {
     return extend(aside[name] = {}, bytes);
   }
 
+  std::optional<Bytes> read_aside(const std::string& name) override {
+    const auto found = aside.find(name);
+    return found != aside.end() ? std::optional(found->second) : std::nullopt;
+  }
+
+  void remove_aside(const std::string& name) override { aside.erase(name); }
+
  private:
   std::error_code extend(Bytes& target, ByteView bytes) const {
     const std::size_t room = std::min(bytes.size(), capacity - std::min(capacity, target.size()));

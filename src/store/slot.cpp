@@ -44,6 +44,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   st::warm_restart(present, present);
   state_.reserve(state_bytes() + kRoomToGrow);
   changed_.reserve(state_.capacity());
+  prepared_bytes_ = state_.capacity();
   room_ = state_.capacity() - kLedgerBytes;
   const Entry* const entry = log.find(controller);
   on_disk_.origin = log.origin();
@@ -83,6 +84,14 @@ void Slot::prefault() {
 }
 
 void Slot::prepare_offer(const replica::Request& offer) {
+  if (const std::size_t bytes = kLedgerBytes + offer.offered.initial_image->size();
+      bytes > prepared_bytes_) {
+    Bytes larger;
+    larger.reserve(bytes + kRoomToGrow);
+    prepared_bytes_ = larger.capacity();
+    const std::scoped_lock lock(larger_mutex_);
+    larger_.swap(larger);
+  }
   const st::Program& before = *prepared_.newest().program;
   prepared_.add(offer.offered, offer.as_newest);
   const st::Program& newest = *prepared_.newest().program;
@@ -149,13 +158,31 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   if (state.size() != kLedgerBytes + edition.initial_image->size()) return false;
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
-  changed_.copy(state, state_);
+  if (!copy_state(state)) {
+    turn_ = turn;
+    return false;
+  }
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
   birth_ = checkpoint.birth;
   saved_at_ = time;
   turn_ = Turn::waiting;
   return true;
+}
+
+bool Slot::copy_state(ByteView state) try {
+  if (state.size() > state_.capacity()) {
+    const std::unique_lock lock(larger_mutex_, std::try_to_lock);
+    if (!lock) return false;
+    if (larger_.capacity() >= state.size()) {
+      changed_.reserve(larger_.capacity());
+      state_ = std::exchange(larger_, {});
+    }
+  }
+  changed_.copy(state, state_);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 std::optional<replica::Restored> Slot::restore(Duration time) const {
@@ -174,30 +201,56 @@ void Slot::save_start(const replica::StartRecord& record) {
 }
 
 void Slot::collect(Log& log) {
-  if (const std::optional<replica::StartRecord> record = start_waiting_.take()) {
-    log.put_start(controller_, *record);
-    start_collected_ = record;
+  if (const std::optional<replica::StartRecord> record = start_waiting_.take()) start_due_ = record;
+  if (start_due_) {
+    log.put_start(controller_, *start_due_);
+    start_collected_ = std::exchange(start_due_, std::nullopt);
   }
   Turn expected = Turn::waiting;
   if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
+  try {
+    put_state(log);
+  } catch (const std::bad_alloc&) {
+    changed_.mark_all();
+    retained_.reset();
+    turn_ = Turn::waiting;
+    throw;
+  }
+  room_ = state_.capacity() - kLedgerBytes;
+  collected_ = checkpoint_;
+  turn_ = Turn::idle;
+}
+
+void Slot::put_state(Log& log) {
   const Entry* const entry = log.find(controller_);
   const replica::Ledger ledger = ledger_in(state_);
   if (entry != nullptr && ledger.given_up.has(entry->on_disk.checkpoint.scan.cycle))
     log.set_aside(controller_);
   const st::Program& program = *program_;
   const ByteView image = ByteView(state_).subspan(kLedgerBytes);
-  if (!retained_ || entry == nullptr || entry->layout != program.layout()) {
-    retained_ = st::warm_restart(program, program).sources();
+  const auto put = [&](ByteView stored, const std::vector<Region>* parts) {
+    log.put_state(controller_, checkpoint_, *saved_at_, program.layout(), stored, ledger, parts);
+  };
+  if (checkpoint_.final) {
+    // The end of a run is stored whole, since a later release may take more from it.
+    retained_.reset();
+    return put(image, nullptr);
   }
-  // Only this slot gives the log a state of this controller, and the log takes the whole of one if
-  // it has none of that layout.
-  const std::vector<Region> parts = changed_.take(*retained_, kLedgerBytes);
-  // The end of a run is stored whole, since a later release may take more from it.
-  log.put_state(controller_, checkpoint_, *saved_at_, program.layout(), image, ledger,
-                checkpoint_.final ? nullptr : &parts);
-  room_ = state_.capacity() - kLedgerBytes;
-  collected_ = checkpoint_;
-  turn_ = Turn::idle;
+  if (retained_ && entry != nullptr && entry->layout == program.layout()) {
+    // Only this slot gives the log a state of this controller, and the log takes the whole of one
+    // if it has none of that layout.
+    const std::vector<Region> parts = changed_.take(*retained_, kLedgerBytes);
+    return put(image, &parts);
+  }
+  // The other variables would be out of date at once. Most of their initial values are zero, and
+  // those take no room in the log.
+  retained_ = st::warm_restart(program, program).sources();
+  Bytes stored(program.initial_image().begin(), program.initial_image().end());
+  stored.resize(image.size());
+  for (const auto [offset, size] : *retained_)
+    copy_bytes(image.subspan(offset, size), &stored[offset]);
+  changed_.take({}, kLedgerBytes);
+  put(stored, nullptr);
 }
 
 bool Slot::confirm() {

@@ -27,8 +27,8 @@ class Slot {
 
   /// Touches the buffer now, so that the first `save` takes no page faults.
   void prefault();
-  /// Plans the warm restarts that an offer makes likely, so that `restore` need not. Call it before
-  /// the lane gets the offer, from one thread at a time.
+  /// Takes the memory for an offer's state, and plans the warm restarts that it makes likely, so
+  /// that the lane need not. Call it before the lane gets the offer, from one thread at a time.
   void prepare_offer(const replica::Request& offer);
   /// Call from that thread, once the lane has forgotten the edition.
   void forget_offer(std::uint64_t edition) { prepared_.remove(edition); }
@@ -62,7 +62,7 @@ class Slot {
   std::optional<replica::StartRecord> take_start_saved() { return start_saved_.take(); }
 
   // For the writer.
-  /// Puts whatever is waiting into the log.
+  /// Puts whatever is waiting into the log. After std::bad_alloc, that is still waiting.
   void collect(Log& log);
   /// Call once the log has been flushed. Returns whether the lane has something to take.
   bool confirm();
@@ -94,6 +94,10 @@ class Slot {
   [[nodiscard]] std::size_t state_bytes() const {
     return replica::kLedgerBytes + editions_.newest().initial_image->size();
   }
+  /// Only while `filling`. False if there is no memory for it.
+  bool copy_state(ByteView state);
+  /// Only while `collecting`.
+  void put_state(Log& log);
   /// From the state that is held now.
   const st::CarryPlan& plan_for(const st::Program& next) const;
   /// The state after a warm restart of the newest program. `losses` may be null.
@@ -121,6 +125,11 @@ class Slot {
   replica::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
 
+  /// A larger buffer for `state_`, which the lane takes once it needs it. It only tries the lock.
+  Bytes larger_;
+  std::mutex larger_mutex_;
+  /// Only for `prepare_offer`: the capacity of the larger of those two.
+  std::size_t prepared_bytes_ = 0;
   std::atomic<std::size_t> room_ = 0;
   std::atomic<bool> starts_held_ = false;
   std::atomic<std::uint64_t> loss_accepted_for_ = 0;
@@ -131,8 +140,12 @@ class Slot {
   Note<replica::StartRecord> start_saved_;
   Note<replica::Checkpoint> saved_;
 
-  /// Only for the writer: what a warm restart takes from the state in the log.
+  /// Only for the writer: what a warm restart takes from the state in the log. Nothing if the log
+  /// may have more of that state.
   std::optional<std::vector<Region>> retained_;
+
+  /// Only for the writer: taken from the lane, and not yet in the log.
+  std::optional<replica::StartRecord> start_due_;
 
   // In the log, and not yet confirmed.
   std::optional<replica::Checkpoint> collected_;

@@ -13,7 +13,8 @@ class DisksCase(HostsCase):
     def add_large_controller(self, qualifier):
         (self.folder / "large.st").write_text(
             f"PROGRAM Large VAR {qualifier} Table : ARRAY[1..{TABLE_BYTES}] OF BYTE; END_VAR "
-            "Table[1] := 1; END_PROGRAM")
+            f"VAR i : DINT; END_VAR FOR i := 3 TO {TABLE_BYTES} DO Table[i] := 1; END_FOR "
+            "END_PROGRAM")
         self.rewrite_plant(self.plant.read_text()
                            + '[[controller]]\nname = "large"\nprogram = "large.st"\n'
                            + 'period = "200ms"\n')
@@ -66,18 +67,23 @@ class ThreeHostsTest(DisksCase):
 
     def test_the_log_is_no_larger_for_variables_that_are_not_retained(self):
         self.add_large_controller("")
-        with known_bug("log-keeps-whole-images", "not less than"):
-            self.assertLess(self.largest_log(), TABLE_BYTES)
+        self.assertLess(self.largest_log(), TABLE_BYTES)
 
     def test_a_removed_controller_leaves_the_log(self):
         self.add_large_controller("RETAIN")
         self.run_vplc("stop", self.plant, "large")
+        with_it = self.plant.read_text()
         self.deploy_once_it_may()
         self.stop_hosts()
         self.start_hosts()
         self.wait_until_whole()
-        with known_bug("removed-controllers-stay-in-the-log", "not less than"):
-            self.assertLess(self.largest_log(), TABLE_BYTES)
+        self.wait_for(lambda: self.largest_log() < TABLE_BYTES, "the logs to shrink")
+        self.rewrite_plant(with_it)
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_state("lost", ["large"])
+        self.run_vplc("resume", self.plant, "large")
+        self.assertEqual(self.read("large", "Table[2]"), 1)
+        self.wait_for(lambda: not list(self.folder.glob("data/*/*removed*")), "their files to go")
 
 
 class RelocationTest(MovesCase):

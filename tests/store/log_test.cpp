@@ -52,6 +52,98 @@ bool is_final(const Log& log, std::uint32_t controller) {
   return log.find(controller) != nullptr && log.find(controller)->on_disk.checkpoint.final;
 }
 
+TEST(SparseImage, TakesNoRoomForItsZerosOnceEveryHostCanReadThat) {
+  Bytes image(100'001);
+  image.front() = image[50'000] = image.back() = 7;
+  for (const Level level : {Level::k0_8, Level::k0_9}) {
+    MemoryDisk disk;
+    Log log(disk);
+    log.raise_level(level);
+    // The first is in a rewrite, and the second is appended.
+    for (const char* const layout : {"one", "two"}) {
+      log.put_state(kPump, {{kFirst, 1}, kFirst}, {}, layout, image);
+      ASSERT_FALSE(log.flush());
+      EXPECT_EQ(Log(disk).find(kPump)->image, image);
+      EXPECT_EQ(disk.file.value().size() < image.size() / 4, level == Level::k0_9);
+    }
+  }
+}
+
+class RemovedController : public testing::Test {
+ protected:
+  RemovedController() {
+    Log log(disk_);
+    log.raise_level(Level::k0_9);
+    log.put_start(kPump, {.started = kFirst, .memory = wire::Memory::whole});
+    save(log, kPump, 5, true);
+    save(log, kValve, 6);
+  }
+
+  static void remove_pump(Log& log) {
+    log.file_away([](std::uint32_t controller) { return controller == kPump; });
+    std::ignore = log.flush();
+  }
+
+  /// As the host would find it after a crash at this moment.
+  [[nodiscard]] Cycle cycle_on_return() const {
+    MemoryDisk copy = disk_;
+    Log log(copy);
+    log.take_seat(kPump, {}, 0);
+    EXPECT_EQ(cycle_of(log, kValve), 6);
+    return cycle_of(log, kPump);
+  }
+
+  MemoryDisk disk_;
+};
+
+TEST_F(RemovedController, LeavesTheLogAndComesBackAsItWas) {
+  Log log(disk_);
+  for (int turn = 0; turn < 2; ++turn) {
+    remove_pump(log);
+    EXPECT_TRUE(log.find(kPump)->image.empty());
+    EXPECT_TRUE(Log(disk_).find(kPump)->image.empty());
+    EXPECT_TRUE(Log(disk_).moves().contains(kPump));
+    EXPECT_EQ(cycle_on_return(), 5);
+    log.take_seat(kPump, {}, 0);
+    EXPECT_TRUE(is_final(log, kPump));
+    ASSERT_FALSE(log.flush());
+    EXPECT_TRUE(disk_.aside.empty());
+    EXPECT_EQ(cycle_of(Log(disk_), kPump), 5);
+  }
+  EXPECT_FALSE(log.has_set_aside());
+}
+
+TEST_F(RemovedController, LosesNothingWhereverTheDiskIsFull) {
+  const MemoryDisk before = disk_;
+  for (std::size_t room = 0; room < 2 * before.file.value().size(); room += 701) {
+    disk_ = before;
+    Log log(disk_);
+    disk_.capacity = room;
+    for (int turn = 0; turn < 2; ++turn) {
+      remove_pump(log);
+      EXPECT_EQ(cycle_on_return(), 5) << room;
+      log.take_seat(kPump, {}, 0);
+      if (turn == 1) std::ignore = log.flush();
+      EXPECT_EQ(cycle_on_return(), 5) << room;
+    }
+  }
+}
+
+TEST_F(RemovedController, IsLikeALostDiskWithoutItsFile) {
+  Log log(disk_);
+  remove_pump(log);
+  disk_.aside.begin()->second.back() ^= 1;
+  EXPECT_EQ(cycle_on_return(), 0);
+  disk_.aside.clear();
+  log.take_seat(kPump, {}, 0);
+  ASSERT_FALSE(log.flush());
+  const Log again(disk_);
+  EXPECT_EQ(again.condition(), Condition::intact);
+  EXPECT_FALSE(again.find(kPump)->has_state());
+  EXPECT_EQ(again.find(kPump)->on_disk.start.memory, wire::Memory::lost);
+  EXPECT_EQ(again.find(kPump)->on_disk.start.started, kFirst);
+}
+
 TEST(LogOfAHost, AnotherHostKeepsItsStatesButTakesItForALostDisk) {
   MemoryDisk disk;
   Log(disk, 0, "ab", "press").format();

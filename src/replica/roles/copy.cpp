@@ -24,16 +24,21 @@ Copy::Copy(Context& seat_context, Storage& seat_storage)
 
 void Copy::reserve() {
   samples.reserve();
-  for (const Edition& edition : context.editions.all())
-    image.reserve(edition.initial_image->size());
+  for (const Edition& edition : context.editions.all()) reserve(edition.initial_image->size());
+}
+
+void Copy::reserve(std::size_t program_bytes) {
+  // The image grows last, so that the buffers are large enough for it whatever fails.
+  const std::size_t delta_bytes = image.most_delta_bytes_with(program_bytes);
   for (RawBytes* buffer : {&record_buffer, &bulk_buffer}) {
-    if (buffer->size() >= image.most_delta_bytes()) continue;
+    if (buffer->size() >= delta_bytes) continue;
     // Each grows by half at least, so all that are outgrown add up to under twice the last.
-    RawBytes larger(std::max(image.most_delta_bytes(), buffer->size() * 3 / 2));
+    RawBytes larger(std::max(delta_bytes, buffer->size() * 3 / 2));
     copy_bytes(*buffer, larger.data());
     buffer->swap(larger);
     if (!larger.empty()) outgrown.push_back(std::move(larger));
   }
+  image.reserve(program_bytes);
 }
 
 Cycle Copy::saved_cycle() const {

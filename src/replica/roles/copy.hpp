@@ -131,6 +131,8 @@ struct Copy {
 
   /// Makes room for every edition of the seat.
   void reserve();
+  /// The same for an image of that size. If this throws, the copy can go on as it was.
+  void reserve(std::size_t program_bytes);
   /// Puts the settings of the image in force, if they are not.
   void follow_settings();
   /// Takes its lane's turn at repairs and moves, unless it has that. False if it must wait.

@@ -790,7 +790,7 @@ std::optional<Launch> Starter::launch() {
   return Launch{{start_, cycle}, std::move(restored.state), stored, is_resume, is_unattended};
 }
 
-std::optional<Launch> Starter::poll(Instant drained) {
+std::optional<Launch> Starter::poll(Instant drained) try {
   if (drained < next_at_) return std::nullopt;
   const Instant now = context_.now();
   if (recording()) return go_on_recording(now);
@@ -802,6 +802,10 @@ std::optional<Launch> Starter::poll(Instant drained) {
   } else if (!gives_way(now)) {
     survey(now);
   }
+  return std::nullopt;
+} catch (const std::bad_alloc&) {
+  // A step reads the stored state before it changes anything, so it can be taken again.
+  next_at_ = context_.now() + kWaitForMemory;
   return std::nullopt;
 }
 

@@ -25,6 +25,9 @@
 
 namespace vplc::replica {
 
+/// A seat that lacks the memory for an image tries again after this.
+inline constexpr Duration kWaitForMemory = std::chrono::milliseconds(500);
+
 /// The state that a new run begins from.
 struct Launch {
   ScanId from;

@@ -7,6 +7,7 @@
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "base/make_room.hpp"
 #include "replica/state/delta.hpp"
 
 namespace vplc::replica {
@@ -34,18 +35,28 @@ Image::Image(std::size_t program_bytes) {
   shadow_[line] = working_[line];
 }
 
-void Image::reserve(std::size_t program_bytes) {
+std::size_t Image::lines_with(std::size_t program_bytes) const {
   const std::size_t needed = (kLedgerBytes + program_bytes) / sizeof(Line);
-  if (needed <= working_.size()) return;
-  const std::size_t lines = needed + kSpareLines;
+  return needed <= working_.size() ? working_.size() : needed + kSpareLines;
+}
+
+void Image::reserve(std::size_t program_bytes) {
+  const std::size_t lines = lines_with(program_bytes);
+  if (lines == working_.size()) return;
+  const std::size_t mark_lines = lines / sizeof(Line) + 1;
+  // All memory is taken before anything changes.
+  make_room(working_, lines);
+  make_room(shadow_, lines);
+  make_room(notes_, lines);
+  make_room(marks_, mark_lines);
+  make_room(unsettled_, lines);
   std::uint64_t added = 0;
   notes_.resize(lines);
   for (std::size_t i = working_.size(); i < lines; ++i) added += notes_[i].hash = hash_of({}, i);
   for (std::uint64_t* sum : {&checksum_, &settled_checksum_, &blank_checksum_}) *sum += added;
   working_.resize(lines);
   shadow_.resize(lines);
-  marks_.resize(lines / sizeof(Line) + 1);
-  unsettled_.reserve(lines);
+  marks_.resize(mark_lines);
 }
 
 void Image::change_program(const Edition& edition, const st::CarryPlan& plan) {

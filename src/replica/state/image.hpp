@@ -84,8 +84,12 @@ class Image {
   /// This copy's own notes on the ledger. They are no part of the state.
   [[nodiscard]] WriteDates& write_dates() { return write_dates_; }
 
-  /// Makes room for a program of this size. The state stays as it is.
+  /// Makes room for a program of this size. The state stays as it is, also if this throws.
   void reserve(std::size_t program_bytes);
+  /// What `most_delta_bytes` would be after that.
+  [[nodiscard]] std::size_t most_delta_bytes_with(std::size_t program_bytes) const {
+    return lines_with(program_bytes) * kMostBytesPerLine;
+  }
   /// Turns a settled image into one of another edition, as a change that can be undone.
   void change_program(const Edition& edition, const st::CarryPlan& plan);
   /// Replaces everything.
@@ -134,6 +138,7 @@ class Image {
   static const std::uint8_t* bytes_of(const std::vector<Line>& lines) {
     return reinterpret_cast<const std::uint8_t*>(lines.data());
   }
+  [[nodiscard]] std::size_t lines_with(std::size_t program_bytes) const;
   [[nodiscard]] std::size_t lines_in_use() const { return size() / sizeof(Line); }
   [[nodiscard]] std::size_t room() const { return working_.size() * sizeof(Line) - kLedgerBytes; }
   /// A damaged ledger may name any size.
