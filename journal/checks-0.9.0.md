@@ -42,7 +42,18 @@ Each row is `vplc drill --duration 36s --kills 6`, in turn on one machine. No re
 | 0.8.0 | 1.64, 1.62, 1.06 | 0 | 36 | 39.4 | 0 |
 | a138d115 | 1.89, 2.78, 1.07 | 77 | 465 | 43.8 | 1 |
 
-The gap at 100 ms is back where it was, and the overhead is the same. Each build tripped in its run with a machine stop. **There were more takeovers with no fault in both pairs, and one gap of 2.78 at 10 ms.** Two pairs cannot tell whether the build is to blame.
+The gap at 100 ms is back where it was, and the overhead is the same. Each build tripped in its run with a machine stop. **There were more takeovers with no fault in both pairs, and one gap of 2.78 at 10 ms.** Three more such pairs, on a machine that stopped now and then, had gaps at 10 ms of 1.40, 2.22 and 1.65 with 0.8.0, and of 2.87, 1.26 and 2.84 with 652dda95.
+
+To settle it, we ran five rounds of 30 s and six kills on a quiet machine. The third build of each round is 652dda95 with the four changes of [repairs in turns](crowding.md#repairs-take-turns) switched off.
+
+| Build | Gap at 2 ms | Gap at 10 ms | Trips | Takeovers with no fault |
+|---|---|---|---|---|
+| 0.8.0 | 1.56, 1.63, 1.35, 1.29, 1.31 | 1.22, 1.29, 1.97, 1.22, 1.40 | 0 | 72, 67, 104, 16, 42 |
+| 652dda95 | 1.79, 1.41, 1.68, 1.62, 1.52 | 1.44, 1.58, 2.00, 1.24, 1.57 | 3, in one run | 250, 293, 328, 286, 312 |
+| With no turns | 1.77, 1.76, 1.71, 1.35, 3.06 | 1.60, 1.67, 1.24, 1.40, 1.67 | 12, in one run | 114, 116, 69, 60, 149 |
+
+The turns are not to blame for the gaps. Every gap of over 1.3 periods at 10 ms came with a lane that stalled for 4 to 20 ms. The medians are still 0.3 periods above 0.8.0's at both periods, and that is not traced.
+The turns do explain the takeovers, which were [regroups that the drill miscounted](bugs/late-regroup-counts-as-unprovoked.md), and the longer drills: [repairs are slow](bugs/repairs-are-slow-on-a-wide-network.md).
 
 ## Checks that failed
 
@@ -62,5 +73,6 @@ The gap at 100 ms is back where it was, and the overhead is the same. Each build
 | a705ef4b | `test_fault_tour` and `web.test_program` | They scale an example's watchdog, but not the `own_watchdog` that it now states |
 | a138d115 | Some forty tests of the Modbus driver, with the sanitizers | A thread's time of rest overflowed if its next step was due at once |
 | a138d115 | A drill of 9,000 adapters on a machine that stalled badly | Its verdict was "broken". [Not traced](bugs/thousands-of-adapters-overload-a-machine.md) |
+| 652dda95, on another machine | `OldCommands.test_only_their_stops_count` | [The hosts overtook a deploy](bugs/hosts-overtake-a-deploy.md) |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. That is not mended.

@@ -113,6 +113,23 @@ TEST(KnownBugNarrowNetwork, ADeathTripsNothingAtTwiceTheCalmPackets) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.trips(), 0U), "trips");
 }
 
+// repairs-are-slow-on-a-wide-network.md
+TEST(KnownBugWideNetwork, SlowControllersHaveAllTheirStandbysSoonAfterADeath) {
+  Scenario plant(Shape{.hosts = 4,
+                       .controllers = 24,
+                       .standbys = 2,
+                       .couplers = 1,
+                       .period = 100ms,
+                       .clients = 0,
+                       .large = true});
+  const auto is_whole = [&] { return plant.world.all_complete(); };
+  ASSERT_TRUE(plant.world.run_until(is_whole, 30s));
+  plant.host(0).crash();
+  plant.world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole()), "is_whole");
+  EXPECT_TRUE(plant.world.run_until(is_whole, 30s));
+}
+
 TEST(NarrowNetwork, ACutOfOneHostEndsInCalm) {
   for_each_plant([](Narrow& plant) {
     plant.world.cut(plant.world.around(bit(0)), 2s);

@@ -85,6 +85,16 @@ TEST_F(ThreeCopies, ARegroupWithNoFaultIsUnprovoked) {
   EXPECT_EQ(report.counts.unprovoked_takeovers, 1);
 }
 
+TEST_F(ThreeCopies, ARegroupThatHasWaitedForItsTurnIsProvokedAllTheSame) {
+  checker_->tell(Fault{1, "kill", "c", now_ + 5ms, kNever, {2}});
+  beats(100);
+  regroup();
+  beats(2);
+  const Report report = finish();
+  EXPECT_EQ(report.counts.regroups, 1);
+  EXPECT_EQ(report.counts.unprovoked_takeovers, 0);
+}
+
 TEST_F(ThreeCopies, AFaultOnTheSecondStandbyProvokesARegroupButNoClaimLongAfter) {
   checker_->tell(Fault{1, "kill", "c", now_ + 5ms, kNever, {2}});
   regroup();

@@ -84,6 +84,17 @@ std::vector<std::uint32_t> Copies::holders_near(wire::Cycle cycle) const {
   return hosts;
 }
 
+std::vector<std::pair<std::uint32_t, Instant>> Copies::dropouts(Instant since,
+                                                                wire::Cycle cycle) const {
+  std::vector<std::pair<std::uint32_t, Instant>> found;
+  for (const auto& [host, spells] : holding_) {
+    for (const Spell& spell : spells) {
+      if (spell.last >= since && spell.last_cycle < cycle) found.emplace_back(host, spell.last);
+    }
+  }
+  return found;
+}
+
 bool Copies::had_two_standbys(Instant time) const {
   const auto later = std::ranges::upper_bound(changes_, time, {}, &Change::time);
   return standbys_ > 1 && later != changes_.begin() &&

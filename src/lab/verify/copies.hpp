@@ -30,6 +30,9 @@ class Copies {
   /// The hosts that kept pace up to that cycle, or so shortly before that they may still have
   /// counted as standbys.
   [[nodiscard]] std::vector<std::uint32_t> holders_near(wire::Cycle cycle) const;
+  /// The hosts that stopped keeping pace after `since` and before that cycle, and when.
+  [[nodiscard]] std::vector<std::pair<std::uint32_t, Instant>> dropouts(Instant since,
+                                                                        wire::Cycle cycle) const;
 
   /// The times from a claim, or from the first scan that a copy missed before it, until the full
   /// number of standbys was back. One that never ended has kNever. Without a shared clock, there

@@ -100,8 +100,10 @@ void ProtectionCheck::secured(const PastScan& scan, Instant time) {
 
 void ProtectionCheck::note_epoch(Epoch epoch, Instant time, bool flagged, std::uint32_t primary) {
   if (epoch_ != Epoch::none)
-    takeovers_.push_back({time, epoch, cycle_, new_run_, flagged, primary_, standby_, primary});
+    takeovers_.push_back(
+        {time, epoch, cycle_, new_run_, flagged, primary_, standby_, primary, epoch_began_});
   epoch_ = epoch;
+  epoch_began_ = time;
   cycle_ = 0;
   primary_ = primary;
 }
@@ -150,9 +152,16 @@ void ProtectionCheck::count(const Takeover& takeover) {
                                                  : counts.primary_went_on_alone);
   std::vector<std::uint32_t> hosts = case_.copies.holders_near(takeover.cycle);
   hosts.insert(hosts.end(), {takeover.former_primary, takeover.former_standby, takeover.primary});
-  if (case_.cause_of({takeover.time, takeover.time}, hosts) == nullptr) {
+  if (case_.cause_of({takeover.time, takeover.time}, hosts) != nullptr) return;
+  // A regroup waits for its turn, and so may come long after the standby has failed.
+  const auto was_struck = [&](const std::pair<std::uint32_t, Instant>& dropout) {
+    const auto& [host, last] = dropout;
+    return case_.cause_of({last, last + case_.period * 2}, {&host, 1}) != nullptr;
+  };
+  if (!regrouped ||
+      std::ranges::none_of(case_.copies.dropouts(takeover.former_epoch_began, takeover.cycle),
+                           was_struck))
     ++counts.unprovoked_takeovers;
-  }
 }
 
 void ProtectionCheck::measure_shortfalls(Instant end, bool whole) {

@@ -40,6 +40,7 @@ class ProtectionCheck {
     std::uint32_t former_primary = kNoHost;
     std::uint32_t former_standby = kNoHost;
     std::uint32_t primary = kNoHost;
+    Instant former_epoch_began;
   };
 
   bool doubt_holder(const PastScan& scan);
@@ -56,6 +57,7 @@ class ProtectionCheck {
   Case& case_;
   const HostNotes& notes_;
   Epoch epoch_{};
+  Instant epoch_began_;
   Cycle cycle_ = 0;
   std::uint32_t primary_ = kNoHost;
   std::uint32_t standby_ = kNoHost;
