@@ -244,7 +244,9 @@ class StaySafeTest(SafeOutputsCase):
         self.switch("valves", "reset")
         self.wait_for_outputs(ON)
 
-    def restart_plant(self, state: str) -> None:
+    def restart_plant(self, state: str, by_command: bool = False) -> None:
+        if by_command:
+            self.run_vplc("shutdown", self.plant)
         for server in self.servers:
             server.terminate()
         for server in self.servers:
@@ -256,6 +258,10 @@ class StaySafeTest(SafeOutputsCase):
         self.wait_for_hosts()
         self.wait_for_state(state)
         self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
+
+    def test_it_does_not_come_back_on_after_a_shutdown(self) -> None:
+        self.restart_plant("protected", by_command=True)
+        self.assert_needs_a_reset()
 
     def test_a_clean_restart_of_the_plant_needs_a_reset_unless_it_was_stopped(self) -> None:
         self.run_vplc("stop", self.plant, "line")
