@@ -53,7 +53,7 @@ The wrong guess had been that waiting for a late answer notices a queue late. Th
 The first 100 ms are not counted, for an adapter that is slow over pings. A delay that is there from the start shows in the quickest of the three round trips that open a connection, with no ping.
 
 **For a second reader.** With no answer to any ping, a queue that grows by 2% and a timer that is 2% slow give the host the same packets at the same times. The second must not trip, so the first does not.
-The manual therefore assumes that pings are answered. A false trip needs a slow timer, and pings that take over `watchdog` and 100 ms for as long as that timer needs to lose as much.
+So where pings get no answer, [another question is timed](bugs/late-inputs-count-as-fresh-without-ping.md). A false trip needs a slow timer, and pings that take over `watchdog` and 100 ms for as long as that timer needs to lose as much.
 
 ## Rebooted couplers
 

@@ -1,9 +1,10 @@
-# A shorter period hides a stale disk from a resume
+# A shorter period hid a stale disk from a resume
 
 - **Ids.** seats 16
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a model tester.
-- **How it showed.** It takes: a dead host, a live change from 1 s to 20 ms, and a power cut within about five seconds of that. Expected: it comes back stopped, as it does with the period unchanged. Got: the machine runs, though that host had been down for 16 s. No stop was lost in this run, but the guard against that did not act.
-- **Cause (read):** `src/replica/start/evidence.cpp:46` turns five seconds into scans by the period of the newest state. The scans that the stale disk has missed were mostly long ones.
-- **Fix to try** is to keep the cycle of the last change of period in the ledger, and count a disk from before it as stale.
-- **Test.** `tests/open/cases/shorter_period_hides_a_stale_disk.py`, as an expected failure.
+- **How it showed.** A host died, 15 s later a deploy changed the period from 1 s to 20 ms, and the power failed. The resume ran the machine. With the period unchanged it came back stopped.
+- **Cause.** A disk counts as stale if it is five seconds behind. Those were turned into scans by the period of the newest state, though most of the missed scans were long ones.
+- **Fix.** Each copy notes the cycle of a change to a shorter period, and the former period, in its start record. A resume counts the scans before that cycle at their own length. The ledger has no spare byte, and a date in each receipt would have changed two messages as well.
+- **Cost.** The log has a new kind of start record, which is written only from level 0.9 on. A copy that is recruited more than two of the old periods after the change has no note of it, and goes by the old rule.
+- **Tests.** `Receipts.AShorterPeriodHidesNoStaleDisk`, and `tests/open/cases/shorter_period_hides_a_stale_disk.py`.

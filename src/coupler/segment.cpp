@@ -43,10 +43,12 @@ Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std
   const SegmentMap& map = io.segments[segment];
   Wiring wiring{controller, static_cast<wire::PostIndex>(segment), period, {}, map.address, key};
   for (const std::uint8_t number : Bits(map.couplers)) {
+    if (io.settings && !has_bit(io.added, number) &&
+        io.settings->first.couplers[number].watchdog > kWatchdogPeriods * io.settings->first.period)
+      wiring.stated_watchdogs |= bit(wiring.couplers.size());
     wiring.numbers.at(wiring.couplers.size()) = number;
     wiring.couplers.push_back(io.couplers[number]);
   }
-  wiring.has_changed_settings = io.settings.has_value();
   return wiring;
 }
 
@@ -177,7 +179,7 @@ Duration Segment::watchdog(const Wiring& wiring, std::size_t coupler) const {
   const Duration described = wiring.couplers[coupler].watchdog;
   const Duration least = kWatchdogPeriods * period(wiring);
   const bool is_default =
-      !wiring.has_changed_settings && described == kWatchdogPeriods * wiring.period;
+      !has_bit(wiring.stated_watchdogs, coupler) && described == kWatchdogPeriods * wiring.period;
   return is_default ? least : std::max(described, least);
 }
 

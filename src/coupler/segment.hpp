@@ -28,8 +28,9 @@ struct Wiring {
   Bytes identities{};
   /// The multicast group that it listens to as well.
   std::optional<Address> group{};
-  /// A deploy has changed them while it ran, so a watchdog of two periods need be no default.
-  bool has_changed_settings = false;
+  /// By place, the couplers that were built with a watchdog of more than two periods. A deploy may
+  /// since have made the period half of that, which does not make it a default.
+  wire::CouplerMask stated_watchdogs = 0;
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,

@@ -50,6 +50,8 @@ struct Orders {
   Duration own_watchdog{};
   /// Unless 0, it takes the place of DeviceMap::poll.
   Duration poll{};
+  /// A polled device that is sent outputs is still read for so long after the lease has ended.
+  Duration reads_on{};
 };
 
 struct Reading {

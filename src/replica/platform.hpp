@@ -25,6 +25,14 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
+/// A change to a shorter period. The scans up to `cycle` took as long as `former_period`.
+struct Speedup {
+  wire::Cycle cycle = 0;
+  Duration former_period{};
+
+  bool operator==(const Speedup&) const = default;
+};
+
 /// What a seat keeps on disk about the runs of its controller. The fields are as in wire::Report.
 struct StartRecord {
   Epoch started{};
@@ -36,6 +44,8 @@ struct StartRecord {
   wire::Holds holds;
   wire::DiskReceipt receipt;
   wire::Membership membership;
+  /// The last that this seat's copy has seen. No report has it.
+  Speedup speedup;
 
   bool operator==(const StartRecord&) const = default;
 };

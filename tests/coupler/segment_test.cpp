@@ -702,6 +702,17 @@ TEST_F(OneCoupler, KeepsAStatedWatchdogWhateverItsPrimarysPeriod) {
   EXPECT_EQ(segment.watchdog(wiring, 0), 7ms);
 }
 
+TEST_F(OneCoupler, TellsADefaultWatchdogFromAStatedOneAfterAChangeOfPeriod) {
+  // The period has gone from 1 ms to 2 ms. The last coupler was added after that.
+  IoMap io{.couplers = {3, map}, .segments = {{.couplers = 0b111}}, .added = 0b100};
+  io.settings = {.first = {.period = 1ms, .couplers = {{2ms}, {4ms}, {4ms}}}};
+  const Wiring changed = wiring_of(wiring.controller, 2ms, io, 0, wiring.key);
+  deliver(wire::Notice{kEpoch, 500us});
+  EXPECT_EQ(segment.watchdog(changed, 0), 1ms);
+  EXPECT_EQ(segment.watchdog(changed, 1), 4ms);
+  EXPECT_EQ(segment.watchdog(changed, 2), 1ms);
+}
+
 TEST_F(OneCoupler, HeedsNoNoticeOfAnOldPrimaryOrWithoutAPeriod) {
   release(1);
   deliver(wire::Notice{wire::Epoch{7}, 1s});

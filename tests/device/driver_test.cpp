@@ -66,6 +66,33 @@ class ModbusDriver : public testing::Test {
   std::function<bool(int function, int address)> refuses_ = [](int, int) { return false; };
 };
 
+TEST_F(ModbusDriver, AfterItsLeaseItOnlyReadsAndOnlyForAsLongAsItMay) {
+  device_.reads = {{ModbusTable::holding_registers, 1, 1}};
+  device_.writes = {{ModbusTable::holding_registers, 0, 1}};
+  serving([&](Bench& bench) {
+    Unit& unit = bench.unit(device_, {0, 0});
+    device::Orders orders{Writing::outputs, {1, 0}, kNever, kLong};
+    orders.reads_on = 4 * kLong;
+    unit.driver->order(orders);
+    while (unit.readings.empty() || !unit.readings.back().steady) {
+      unit.driver->hurry();
+      bench.exchange(unit);
+    }
+    unit.driver->lease(os::now());
+    orders.outputs = {2, 0};
+    unit.driver->order(orders);
+    bench.exchange(unit);
+    EXPECT_EQ(unit.readings.back().written, Writing::nothing);
+    const std::size_t readings = unit.readings.size();
+    unit.driver->lease(os::now() - orders.reads_on);
+    unit.driver->hurry();
+    bench.run_for(20ms);
+    EXPECT_EQ(unit.readings.size(), readings);
+    EXPECT_EQ(unit.failures, 0);
+  });
+  EXPECT_EQ(registers()[0], 1);
+}
+
 TEST_F(ModbusDriver, PutsWordsAndBytesInTheOrderOfTheirBlock) {
   const Bytes outputs{1, 2, 3, 4, 5, 6, 7, 8};
   const auto sent = [&](WordOrder order, std::uint8_t words, bool swaps_bytes) {

@@ -76,10 +76,10 @@ TEST(LateEdges, NoPulseIsLostUntoldWhenAnyHostDiesOrStalls) {
   }
 }
 
-TEST(LateEdges, NoPulseIsLostWhenTheTieBreakerOrOneOfTwoStandbysDies) {
+TEST(LateEdges, NoPulseIsLostWhenAnyHostButThePrimaryDies) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     Line line(seed, kPeriod / 50);
-    line.world.host(kHasTwoStandbys ? 1 + seed % 3 : kTieBreaker).crash();
+    line.world.host(1 + seed % (kHosts - 1)).crash();
     constexpr std::uint32_t kPulses = 20;
     for (std::uint32_t count = 0; count < kPulses; ++count) pulse(line, kPeriod / 12);
     line.world.run_for(3 * kPulses * kPeriod);

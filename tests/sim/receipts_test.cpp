@@ -1,6 +1,7 @@
 // Other seats know how far a disk had come, so that a resume sees it if that has gone back.
 #include "lab/sim/describe.hpp"
 #include "sim/outage.hpp"
+#include "sim/settings_change.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -131,6 +132,23 @@ TEST(Receipts, AResumeSeesThatTheLastHostsDiskHasGoneBack) {
   plant.host(2).disk().replace(old);
   EXPECT_EQ(resume(plant), StopDoubt::missing_disk);
   EXPECT_TRUE(plant.stays_safe());
+}
+
+TEST(Receipts, AShorterPeriodHidesNoStaleDisk) {
+  for (const Duration since_change : {1s, 3s}) {
+    for (const bool loses_spare : {false, true}) {
+      const Shape shape{.hosts = 4, .standbys = 1, .period = 1s, .clients = 0};
+      Scenario plant(shape, with_period(small_plant(shape, 1), 20ms));
+      plant.judged = false;
+      plant.world.run_for(10s);
+      if (loses_spare) plant.host(3).crash();
+      plant.world.run_for(15s);
+      ASSERT_TRUE(Change(plant.world).make());
+      plant.world.run_for(since_change);
+      black_out(plant);
+      EXPECT_EQ(resume(plant), loses_spare ? StopDoubt::one_disk : StopDoubt::none);
+    }
+  }
 }
 
 TEST(StopOnOneDisk, ItOutlivesACopyFromAfterTheOthersWentDown) {

@@ -312,6 +312,7 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   link_->readings = std::min(link_->readings + 1, kReadingsToReturn);
   if (proof_.note_inputs(link_->heard_after, open_at())) link_->may_hold = 0;
   link_->lag.judge(adapter_.ip, watchdog_, now);
+  link_->lag.ask_by_tcp(adapter_, now);
   // No packet in run mode can prove one that is only read until a deploy has added it.
   const bool is_only_read = !writes() && (orders_.sets_up || orders_.lease_length == Duration());
   reading_.steady = link_->readings == kReadingsToReturn && !link_->lag.is_late() &&

@@ -26,15 +26,28 @@ struct Echo {
   Instant sent_at;
 };
 
-std::uint16_t checksum_of(const Echo& echo) {
-  std::uint32_t sum = 0;
-  for (const std::uint16_t word : std::bit_cast<std::array<std::uint16_t, sizeof echo / 2>>(echo))
-    sum += word;
-  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16U);
-  return static_cast<std::uint16_t>(~sum);
+auto words_of(const Echo& echo) {
+  return std::bit_cast<std::array<std::uint16_t, sizeof echo / 2>>(echo);
 }
 
 }  // namespace
+
+std::uint32_t Ping::stamp(Instant now) {
+  return static_cast<std::uint32_t>(now.time_since_epoch() / std::chrono::microseconds(1));
+}
+
+std::optional<Ping::Trip> Ping::trip_of(std::uint32_t stamp, Instant after, Instant now) {
+  const Duration trip = std::chrono::microseconds(Ping::stamp(now) - stamp);
+  if (trip > std::chrono::minutes(1)) return std::nullopt;
+  return Trip{std::max(after, now - trip) - (now - trip), trip};
+}
+
+std::uint16_t Ping::checksum_of(std::span<const std::uint16_t> words) {
+  std::uint32_t sum = 0;
+  for (const std::uint16_t word : words) sum += word;
+  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16U);
+  return static_cast<std::uint16_t>(~sum);
+}
 
 Ping::Ping(std::uint32_t ip)
     : socket_(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP)),
@@ -45,7 +58,7 @@ Ping::Ping(std::uint32_t ip)
 
 void Ping::send(Instant now) const {
   Echo echo{.name = static_cast<std::uint32_t>(mark_), .mark = mark_, .sent_at = now};
-  echo.checksum = checksum_of(echo);
+  echo.checksum = checksum_of(words_of(echo));
   ::send(socket_.get(), &echo, sizeof echo, 0);
 }
 
@@ -60,7 +73,7 @@ std::optional<Ping::Trip> Ping::receive(Instant now) {
     if (arrival->bytes.size() < sizeof(iphdr) + sizeof(Echo)) continue;
     Echo echo;
     std::memcpy(&echo, arrival->bytes.last(sizeof echo).data(), sizeof echo);
-    if (echo.type == ICMP_ECHOREPLY && echo.mark == mark_ && checksum_of(echo) == 0 &&
+    if (echo.type == ICMP_ECHOREPLY && echo.mark == mark_ && checksum_of(words_of(echo)) == 0 &&
         echo.sent_at >= Instant() && echo.sent_at <= now) {
       return Trip{std::max(emptied_at_, echo.sent_at) - echo.sent_at, now - echo.sent_at};
     }

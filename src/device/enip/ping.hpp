@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/time.hpp"
 #include "os/descriptor.hpp"
@@ -15,6 +16,13 @@ class Ping {
     Duration least;
     Duration most;
   };
+
+  /// The time, for a question that has only four bytes for it.
+  static std::uint32_t stamp(Instant now);
+  /// Of an answer that repeats a stamp, and came `after` that time. Nothing if the stamp is absurd.
+  static std::optional<Trip> trip_of(std::uint32_t stamp, Instant after, Instant now);
+  /// That of IP.
+  static std::uint16_t checksum_of(std::span<const std::uint16_t> words);
 
   explicit Ping(std::uint32_t ip);
 

@@ -43,8 +43,20 @@ Driver::Driver(Lines& lines, DeviceMap device, const CouplerMap& coupler,
       orders_{.watchdog = watchdog_} {}
 
 void Driver::lease(Instant until) {
-  lease_ = until;
-  if (user_) user_->lease(until);
+  lease_ = last_lease_ = until;
+  if (user_) user_->lease(lease_of_request());
+}
+
+Instant Driver::reads_until() const {
+  const bool may_read = orders_.reads_on != Duration() && orders_.writing == Writing::outputs &&
+                        is_in_service_ && user_ && last_lease_ != Instant::min();
+  return may_read ? last_lease_ + orders_.reads_on : Instant::min();
+}
+
+Instant Driver::lease_of_request() const {
+  const auto* exchange = std::get_if<Exchange>(&job_);
+  return exchange != nullptr && exchange->only_reads_are_left() ? std::max(lease_, reads_until())
+                                                                : lease_;
 }
 
 void Driver::order(const device::Orders& orders) {
@@ -111,22 +123,30 @@ Instant Driver::connect_by() const {
 
 void Driver::await(device::Waits& waits) const {
   waits.until(std::min(connect_by(), look_ends_at_));
+  // A write that waits for the next lease would hold up the reads.
+  if (!is_idle() && lease_ != Instant::min() && reads_until() > lease_) waits.until(lease_);
   if (!is_idle()) return user_->await(waits);
-  if (lease_ != Instant::min()) waits.until(next_job_at());
+  if (std::max(lease_, reads_until()) != Instant::min()) waits.until(next_job_at());
 }
 
 void Driver::step(device::Waits& waits, Instant now) {
   if (is_leaving_ && give_up_at_ == kNever) give_up_at_ = now + Debt::kLeastEffort;
   if (now >= lease_) lease_ = Instant::min();
+  if (now >= std::max(lease_, reads_until())) last_lease_ = Instant::min();
   for (bool has_begun = false;;) {
+    const bool reads_on = now >= lease_ && now < reads_until();
     if (now >= connect_by()) {
       fail({Outcome::unanswered, {}, "it took no connection, and may have rebooted"}, now);
     } else if (!is_idle()) {
+      if (const auto* exchange = std::get_if<Exchange>(&job_);
+          reads_on && exchange != nullptr && !exchange->only_reads_are_left())
+        user_->withdraw();
       std::optional<Outcome> outcome = user_->step(waits, now, dropped_);
       if (!outcome && now >= look_ends_at_) outcome = {Outcome::interrupted};
       if (!outcome) return;
       take(request_.judge(std::move(*outcome)), now);
-    } else if (now < lease_ && now >= next_job_at() && !std::exchange(has_begun, true)) {
+    } else if ((now < lease_ || reads_on) && now >= next_job_at() &&
+               !std::exchange(has_begun, true)) {
       begin_job(now);
     } else {
       return;
@@ -149,8 +169,12 @@ void Driver::begin_job(Instant now) {
     job_ = rivals_.look(device_);
     if (!rivals_.has_had_an_answer()) look_ends_at_ = now + orders_.watchdog / kLooksPerWatchdog;
   } else {
-    job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
-    if (orders_.writing == Writing::outputs && orders_.outputs != safe_) debt_.incur(now);
+    Exchange& exchange = job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
+    if (now >= lease_) {
+      exchange.skip_writes();
+    } else if (orders_.writing == Writing::outputs && orders_.outputs != safe_) {
+      debt_.incur(now);
+    }
     const Duration poll = orders_.poll != Duration() ? orders_.poll : device_.poll;
     exchange_at_ =
         now + (orders_.watchdog < watchdog_ ? std::min(poll, orders_.watchdog / kPollsPerWatchdog)
@@ -181,8 +205,8 @@ void Driver::ask(Request request, Instant until, Instant now) {
   if (!user_) {
     user_ = std::make_unique<Line::User>(lines_, device_.address, device_.unit, timeout(), now);
     user_->set_patience(orders_.watchdog / kWaitsPerWatchdog);
-    user_->lease(lease_);
   }
+  user_->lease(lease_of_request());
   request_ = std::move(request);
   user_->reconnect_after(time_to_reconnect());
   user_->ask(request_.data, until);

@@ -48,6 +48,10 @@ class Driver final : public device::Driver {
   [[nodiscard]] bool is_idle() const { return job_.index() == 0; }
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
   [[nodiscard]] bool sets_up() const { return writes() || orders_.sets_up; }
+  /// Until then it may read though its lease has ended, as Orders::reads_on allows.
+  [[nodiscard]] Instant reads_until() const;
+  /// No part of the present request may leave after this.
+  [[nodiscard]] Instant lease_of_request() const;
   /// Only an old connection shows a reboot. So a device that is driven fails if it has no new one
   /// by then.
   [[nodiscard]] Instant connect_by() const;
@@ -75,6 +79,8 @@ class Driver final : public device::Driver {
   device::Listener& listener_;
   device::Orders orders_;
   Instant lease_ = Instant::min();
+  /// The same, but it stays until `reads_until` has passed.
+  Instant last_lease_ = Instant::min();
 
   std::unique_ptr<Line::User> user_;
   bool is_set_up_ = false;

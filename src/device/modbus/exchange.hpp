@@ -16,6 +16,9 @@ class Exchange {
   [[nodiscard]] Request next() { return std::move(requests_[next_]); }
   /// The request that it is at must have arrived by then, if it arrives at all.
   [[nodiscard]] Instant until() const { return next_ < first_read_ ? until_ : kNever; }
+  [[nodiscard]] bool only_reads_are_left() const { return next_ >= first_read_; }
+  /// Leaves out all writes. It must not have begun.
+  void skip_writes() { take({}, {Outcome::unsent}); }
   /// For any outcome but a failure.
   void take(const Request& request, const Outcome& outcome);
 

@@ -224,7 +224,8 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
   if (!link_) return frame.peer == mac_;
   const Envelope envelope = open_frame(frame.bytes);
   if (envelope.sender != link_->station) return false;
-  if (envelope.id != link_->input_id) return take_alarm(envelope, now);
+  if (envelope.id != link_->input_id)
+    return take_alarm(envelope, now) || take_identity(frame.bytes, after, now);
   const std::optional<Inputs> inputs = read_inputs(envelope.content, inputs_);
   if (!inputs || after <= now - watchdog_) return false;
   const U16 step = inputs->counter - link_->input_counter.value_or(inputs->counter - 1);
@@ -242,11 +243,22 @@ bool Driver::on_frame(const device::Frame& frame, Instant after, Instant now) {
   try {
     // A queue may form while the station gets ready.
     link_->lag.judge(ip_, watchdog_, now);
+    // No firewall blocks DCP. Only this station answers to its name.
+    if (now < lease_ && link_->lag.takes_other_turn(now))
+      user_->port().send(identify(station_.controller_mac, enip::Ping::stamp(now), station_.name),
+                         lease_);
     if (link_->is_ready) take(*inputs, now);
   } catch (const std::runtime_error& error) {
     fail(error.what(), now);
   }
   return true;
+}
+
+bool Driver::take_identity(ByteView frame, Instant after, Instant now) {
+  const std::optional<Identity> identity = read_identity(frame);
+  const auto trip = identity ? enip::Ping::trip_of(identity->ticket, after, now) : std::nullopt;
+  if (trip) link_->lag.hear(trip->least, trip->most, now);
+  return trip.has_value();
 }
 
 bool Driver::take_alarm(const Envelope& frame, Instant now) {

@@ -105,6 +105,8 @@ class Driver final : public device::Driver, device::Row {
   void link_down();
   bool on_frame(const device::Frame& frame, Instant after, Instant now) override;
   bool take_alarm(const Envelope& frame, Instant now);
+  /// The answer to a question that times the way from the station.
+  bool take_identity(ByteView frame, Instant after, Instant now);
   void take(const Inputs& inputs, Instant now);
   [[nodiscard]] std::string fault_in(const Inputs& inputs, Instant now) const;
   void tell_of_service();

@@ -43,7 +43,7 @@ class Driver final : public device::Driver {
     return is_connected_ ? memory_ : device::Memory{};
   }
 
-  void lease(Instant until) override { lease_ = until; }
+  void lease(Instant until) override { lease_ = last_lease_ = until; }
   void order(const device::Orders& orders) override { orders_ = orders; }
   void hurry() override { exchange_at_ = Instant::min(); }
   void leave() override { has_left_ = true; }
@@ -53,14 +53,17 @@ class Driver final : public device::Driver {
   [[nodiscard]] std::uint64_t dropped() const override { return 0; }
 
   void await(device::Waits& waits) const override {
-    if (ends_at_ != kNever || lease_ != Instant::min())
+    if (ends_at_ != kNever || last_lease_ != Instant::min())
       waits.until(ends_at_ != kNever ? ends_at_ : exchange_at_);
   }
 
   void step(device::Waits& /*waits*/, Instant now) override {
     if (now >= ends_at_) end_exchange();
     if (now >= lease_) lease_ = Instant::min();
-    if (ends_at_ == kNever && now >= exchange_at_ && now < lease_) begin_exchange(now);
+    const bool reads_on = is_connected_ && orders_.writing == Writing::outputs;
+    if (now >= last_lease_ + (reads_on ? orders_.reads_on : 0s)) last_lease_ = Instant::min();
+    if (ends_at_ == kNever && now >= exchange_at_ && now < last_lease_ + orders_.reads_on)
+      begin_exchange(now);
   }
 
  private:
@@ -112,7 +115,7 @@ class Driver final : public device::Driver {
       --device.refusals;
       return;
     }
-    const bool is_late = drives && now >= orders_.until;
+    const bool is_late = now >= lease_ || (drives && now >= orders_.until);
     reading_ = {now,     device.inputs,  is_late ? Writing::nothing : orders_.writing,
                 false,   orders_.number, orders_.outputs,
                 ends_at_};
@@ -156,6 +159,8 @@ class Driver final : public device::Driver {
   device::Orders orders_;
   device::Memory memory_{};
   Instant lease_ = Instant::min();
+  /// The same, but it stays for as long as the device is still read.
+  Instant last_lease_ = Instant::min();
   Instant exchange_at_ = Instant::min();
   Instant silent_since_ = kNever;
   Instant heard_at_ = kNever;

@@ -499,8 +499,12 @@ void Devices::end_term() {
   for (const std::size_t number : Bits(latching())) {
     fetch(number);
     const Seen& seen = seen_[number];
-    if (seen.report->readings > 0)
-      late_edges_.write(edges, number, seen.new_edges(), context_.now() - seen.report->read_at);
+    if (seen.report->readings == 0) continue;
+    // A successor may have read for itself whatever came after the lease.
+    EdgeCounts counts{};
+    if (seen.report->leased_readings > seen.readings)
+      std::ranges::transform(seen.report->leased_edges, seen.edges, counts.begin(), std::minus{});
+    late_edges_.write(edges, number, counts, context_.now() - seen.report->leased_read_at);
   }
   tell_of_failures(edges.written());
   has_halted_ = false;
@@ -548,6 +552,9 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
                                            : Writing::nothing;
     if (orders.writing == Writing::safe) seen.safe_from = std::min(seen.safe_from, now);
     orders.sets_up = true;
+    if (!context_.spec.io.couplers[number].latched_bits.empty() &&
+        !context_.spec.io.device_of(number)->is_cyclic())
+      orders.reads_on = Lease::time_to_read_on(timing.period);
     orders.may_be_on = record.may_be_on != 0;
     orders.until = seen.stale_at;
     orders.number = scan.cycle;

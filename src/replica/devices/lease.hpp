@@ -27,6 +27,9 @@ class Lease {
   static Duration length(Duration period) { return period * 23 / 20; }
   /// Between two writers. It is for a request to arrive in, and for clocks to differ by.
   static Duration margin(Duration period) { return period / 4; }
+  /// After its end, for which latched inputs are still read. The next scan can be late by the claim
+  /// that votes a dead standby out. A read changes no output, but may feed a device's watchdog.
+  static Duration time_to_read_on(Duration period) { return period / 2; }
 
   /// This copy computes the scan.
   void begin(ScanId scan, Instant now) {

@@ -104,6 +104,10 @@ struct DeviceReport {
   std::uint32_t pauses = 0;
   /// How often each latched input has changed from one reading to the next.
   std::array<std::uint32_t, kMaxLatchedBits> edges{};
+  /// As `readings`, `read_at` and `edges` were at the last reading that began under a lease.
+  std::uint32_t leased_readings = 0;
+  Instant leased_read_at{};
+  std::array<std::uint32_t, kMaxLatchedBits> leased_edges{};
   device::Memory memory{};
   /// If the address in use is a name: which of the two that is, and what it stands for.
   std::uint16_t way = 0;

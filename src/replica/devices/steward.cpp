@@ -198,6 +198,12 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
   report.reading = reading;
   ++report.readings;
   report.read_at = steward.now_;
+  if (!bits.empty() && (reading.began < steward.orders_.lease ||
+                        steward.orders_.devices[number].orders.reads_on == Duration())) {
+    report.leased_readings = report.readings;
+    report.leased_read_at = report.read_at;
+    report.leased_edges = report.edges;
+  }
   report.first_read_at = std::min(report.first_read_at, report.read_at);
   if (reading.written != device::Writing::nothing && !reading.is_refused)
     report.fed_at = reading.began;

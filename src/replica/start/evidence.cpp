@@ -5,14 +5,22 @@ namespace {
 
 using wire::Report;
 
-/// A spare's disk is behind by the time between two receipts, and by two saves.
-constexpr Duration kOldestFreshDisk = 5s;
 /// A copy's disk is a second behind at most, unless an alarm says so.
 constexpr Duration kOldestTrustedSave = 3s;
 
 Cycle scans_in(Duration length, Duration period) {
   constexpr Cycle kFewest = 3;
   return std::max<Cycle>(length / period, kFewest);
+}
+
+/// By how many scans a disk may lag behind that cycle.
+Cycle slack_at(Cycle cycle, Duration period, const Speedup& speedup) {
+  const Cycle usual = scans_in(kOldestFreshDisk, period);
+  if (speedup.former_period <= period || cycle < speedup.cycle || cycle - speedup.cycle >= usual)
+    return usual;
+  const Cycle short_ones = cycle - speedup.cycle;
+  const Duration rest = kOldestFreshDisk - period * static_cast<std::int64_t>(short_ones);
+  return std::min(usual, short_ones + scans_in(rest, speedup.former_period));
 }
 
 }  // namespace
@@ -40,10 +48,11 @@ Duration period_since_save(const Context& context) {
   return stored != nullptr ? std::max(next, context.settings_of(*stored).period) : next;
 }
 
-std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period) {
+std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period,
+                          const Speedup& speedup) {
   const Report& newest = census[seat];
   const Epoch last_start = census.latest_start(census.born(newest.disk.birth));
-  const Cycle slack = scans_in(kOldestFreshDisk, period);
+  const Cycle slack = slack_at(newest.stored.cycle, period, speedup);
   return census.where([&](const Report& each) {
     // Cycles do not count the time between two runs.
     if (last_start > newest.stored_epoch && each.started < last_start) return true;

@@ -18,7 +18,8 @@ bool restarts_unasked(const Context& context);
 /// The disks from well before the state at `seat`, whose run began after the cycle `run_from`. The
 /// host of one may have been down. But it may also have outlived the others, taken a stop, and been
 /// put back to an older copy, and nothing tells the two apart.
-std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period);
+std::uint64_t stale_disks(const Census& census, SeatIndex seat, Cycle run_from, Duration period,
+                          const Speedup& speedup);
 
 /// The longest that the run of this seat's stored state can have had since. A deploy may have given
 /// the next run a shorter one, by which a long time would seem short.

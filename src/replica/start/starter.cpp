@@ -71,13 +71,14 @@ bool lacks_anchor_of(const Request& request, Context& context) {
 }
 
 /// Only this seat's own state can be read, and only that one is resumed here.
-std::uint64_t stale_beside(const Census& census, SeatIndex newest, Context& context) {
+std::uint64_t stale_beside(const Census& census, SeatIndex newest, Context& context,
+                           const Storage& storage) {
   // A primary of 0.7.0 leaves a slow controller's spares without a receipt for 20 scans.
   if (newest != context.spec.seat || !census[newest].stored || context.level() < Level::k0_8)
     return 0;
   const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
   return stale_disks(census, newest, found ? ledger_of(*found).run_from : 0,
-                     period_since_save(context));
+                     period_since_save(context), storage.start().speedup);
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -415,7 +416,7 @@ bool Starter::resumes_unasked(Instant now) const {
   // If the hosts went one after another, the silent one may have run on for any time.
   return absence_.follows_clean_end ||
          context_.members.meet_every_majority(census_.reported() &
-                                              ~stale_beside(census_, own, context_));
+                                              ~stale_beside(census_, own, context_, storage_));
 }
 
 StopDoubt Starter::doubt_of(SeatIndex newest) const {
@@ -424,7 +425,7 @@ StopDoubt Starter::doubt_of(SeatIndex newest) const {
       (missed_ != 0 && !(trusts_last_disk && spares_a_seat())))
     return StopDoubt::missing_disk;
   if (!trusts_last_disk &&
-      (census_.ran_on_one_disk(newest) || stale_beside(census_, newest, context_) != 0))
+      (census_.ran_on_one_disk(newest) || stale_beside(census_, newest, context_, storage_) != 0))
     return StopDoubt::one_disk;
   return couplers_are_ahead(census_, newest, last_applied_, context_) ? StopDoubt::old_state
                                                                       : StopDoubt::none;

@@ -23,6 +23,8 @@ bool is_in_a_run(const Image& image) {
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
   if (precedes_first_scan(image, scan)) return adopt_run_of(image);
   idle_ = false;
+  if (image.ledger().former_period_us != 0 || sped_up_to_ != Duration()) [[unlikely]]
+    note_speedup(image.ledger(), scan.cycle);
   // A deploy's leave to restart unasked counts only once a stored state has that revision.
   const std::uint64_t since = context_.spec.past.restarts_since;
   const bool urgent = image.ledger().write_count != offered_writes_ ||
@@ -34,6 +36,18 @@ void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
   if (scan != offered_.scan && (urgent || now + context_.timing.period > due)) {
     save(image, {.scan = scan, .epoch = epoch, .urgent = urgent});
   }
+}
+
+void Storage::note_speedup(const Ledger& ledger, Cycle cycle) {
+  const Duration period = ledger.former_period_us != 0 ? context_.spec.period : Duration();
+  if (std::exchange(sped_up_to_, period) == period || context_.pace() <= period ||
+      period == Duration() || ledger.level < Level::k0_9)
+    return;
+  // Two changes in quick succession count as one.
+  const Speedup last = start_.speedup;
+  const bool is_recent = cycle < last.cycle + kOldestFreshDisk / context_.pace();
+  start_.speedup = {cycle, std::max(context_.pace(), is_recent ? last.former_period : Duration())};
+  save_start(false);
 }
 
 void Storage::save(const Image& image, const Checkpoint& checkpoint) {

@@ -5,6 +5,9 @@
 
 namespace vplc::replica {
 
+/// A spare's disk is behind by the time between two receipts, and by two saves.
+inline constexpr Duration kOldestFreshDisk = 5s;
+
 /// Whether the image is as a start made it. It then has nothing that the start's disk lacks.
 inline bool precedes_first_scan(const Image& image, ScanId scan) {
   return image.ledger().unrun != 0 && scan.cycle == image.ledger().run_from;
@@ -110,6 +113,7 @@ class Storage {
     is_hurried_ = urgent;
   }
   void tell_of_receipt();
+  void note_speedup(const Ledger& ledger, Cycle cycle);
   void adopt_run_of(const Image& image);
 
   Context& context_;
@@ -140,6 +144,8 @@ class Storage {
   /// The same for a scan that leaves no sliced task in the middle of a run.
   Instant next_save_at_rest_ = Instant::min();
   bool has_sliced_runs_ = false;
+  /// The period at which it has noted a speedup, while the ledger still tells of that. Otherwise 0.
+  Duration sped_up_to_{};
   Instant retry_at_ = kNever;
 };
 

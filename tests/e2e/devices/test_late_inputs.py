@@ -25,6 +25,13 @@ class Queue(AdapterLine):
         self.reset_motor()
 
 
+class QueueWithNoPing(Queue):
+    def queue(self, *words):
+        subprocess.run([*self.cabinet.enter, "sysctl", "-q", "net.ipv4.icmp_echo_ignore_all=1"],
+                       check=True)
+        super().queue(*words)
+
+
 class QueuedStation(test_profinet.Stations):
     described = present = test_profinet.station_table(0)
 
