@@ -46,6 +46,25 @@ Neither can wait for the barrier.
 
 For a run of over a second that shares variables with a quick task, no stored state is both fresh and whole. A client's write is saved at once, so it stores half a run until the next save.
 
+## A copy for each run
+
+The objection to undoing a run holds only once something else depends on it. Until then the run can be dropped like a transaction, which leaves the state of a task that was late.
+
+| Option | Why, or why not |
+|---|---|
+| Hide retained writes until the run ends, as outputs are | It needs no change to restarts. But it copies them four times in each slice, and a client's write must be merged number by number |
+| Undo the task's own variables whatever else it has done | A run that took a part from a shared stock, and put it into its own count, would lose the part |
+| Refuse by the program's text any task that shares a variable | Nearly every task hands over a result, at its end |
+| Let clients' writes reach the copy too | Every replay would have to do the same. And the run has read the value, so neither version is whole |
+| **Copy as a run begins, and give the copy up at the first sign that it is seen** | Chosen |
+
+Each slice takes a digest of the shared variables before and after itself. Once a scan would not do, since a quick task can take a request and clear it in the same scan. The primary gives the copy up with a patch if a write or a press touches its variables. Comparing values would miss a write of just what the run had left.
+Clients and links may have read a value that is then undone, as they may after any power cut.
+
+The copy lies behind the task's record, and the layout names it. So it is stored, and a start with an edited program finds it too. So does the deploy that mends a fault.
+
+It costs a copy of up to 256 KB for each run, and two passes over up to 64 KB for each slice. Those variables take twice the memory, disk and replication.
+
 ## What it costs
 
 A backup, a restore or a shutdown takes up to one run longer. A task may begin late by the runs of tasks that are as quick as itself. A scan in which nothing waits has one more test of the host's presence.

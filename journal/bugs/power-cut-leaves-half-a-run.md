@@ -1,12 +1,11 @@
 # A fault or a power cut leaves half a sliced run in retained values (partly open)
 
 - **Ids.** H4
-- **State.** Open.
+- **State.** Open for programs with pointers, and for a run that other tasks or clients have had a part in.
 - **Found by** a model tester of the journal's admissions.
-- **How it showed.** In the simulator, 34 of 40 power cuts beside a task of 100 ms or a continuous one left a pair of counters apart.
-- **Cause.** A routine save took whichever scan was due.
-- **Fix.** A program with sliced runs is saved at its first scan with no run under way, 170 ms after the last save. A save in the middle of a run follows only if 340 ms have passed. Then none of the 40 was torn. Such a controller is saved up to three times as often.
-- **Tests.** `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough`, and `KnownBugRunBarrier.APowerCutFindsWholeRunsOfASlowerTask` for what is left.
-- **Expected failure.** `tests/open/cases/fault_keeps_half_of_a_long_run.py`.
-- **Left.** A fault, a cut just after a client's write, and runs that leave no scan at rest for 170 ms. [The design](../run-barrier.md#power-cuts-and-faults) says why.
-- **Fix to try.** The objection to undoing a run does not hold for retained variables that no other task uses. Keep a copy of those from the start of each run, let clients' writes reach both, and have a warm restart take the copy if a run was under way. It doubles their memory, and needs the compiler, the plan of a restart and the path of writes. There was no time for it.
+- **How it showed.** In the simulator, 34 of 40 power cuts beside a task of 100 ms or a continuous one left a pair of counters apart. A fault lost one part of 100.
+- **Cause.** A routine save took whichever scan was due, and a fault undoes only its own scan.
+- **Fix.** A program with sliced runs is saved at a scan with no run under way, if one comes within 340 ms. Under the rules of 0.9, each run also begins with a copy of the retained variables that only its task uses, and a restart takes that copy. [The design](../run-barrier.md#a-copy-for-each-run) has the cases in which it does not.
+- **Tests.** `HalfRun.*`, `RunBarrier.APowerCutFindsWholeRuns*`, `RunBarrier.NoPowerCutUndoesAWriteInTheMiddleOfARun` and `tests/open/cases/fault_keeps_half_of_a_long_run.py`.
+- **Expected failure.** `KnownBugHalfRun.ItIsUndoneInAProgramWithPointers`.
+- **Fix to try.** Where a task has pointers, count every variable whose address is taken as shared. The compiler does not yet know that for members of instances.

@@ -21,7 +21,8 @@ embed(embedded.hpp embedded
       library/annex.st library/charts.st library/timers.st library/utilities.st
       runtime/abi.h runtime/prelude.h runtime/maths.h runtime/text.h runtime/calendar.h
       runtime/phases.h runtime/references.h runtime/slices.h runtime/ties.h runtime/wires.h
-      runtime/views.h runtime/words.h runtime/held_runs.h runtime/rounding.h)
+      runtime/views.h runtime/words.h runtime/held_runs.h runtime/run_copies.h
+      runtime/rounding.h)
 file(GLOB vendors CONFIGURE_DEPENDS library/vendors/*.st)
 embed(embedded_vendors.hpp vendors ${vendors})
 file(GLOB motion CONFIGURE_DEPENDS library/motion/*.st)

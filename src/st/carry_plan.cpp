@@ -26,6 +26,22 @@ void for_each_element(std::span<const Repeat> repeats, Region from, Region to, c
   }
 }
 
+/// Calls `use` with each part of `source` that a usable copy has: its offset there, and its bytes.
+void for_each_undone(std::span<const RunCopy> copies, ByteView image, Region source,
+                     const auto& use) {
+  for (const RunCopy& copy : copies) {
+    if (image[copy.offset] != RunCopy::usable) continue;
+    std::uint32_t at = copy.offset + 1;
+    for (const Region& variable : copy.variables) {
+      const std::uint32_t first = std::max(source.offset, variable.offset);
+      const std::uint32_t end = std::min(source.end(), variable.end());
+      if (first < end)
+        use(first - source.offset, image.subspan(at + (first - variable.offset), end - first));
+      at += variable.size;
+    }
+  }
+}
+
 }  // namespace
 
 CarryPlan::Step* CarryPlan::open_copy() {
@@ -195,14 +211,23 @@ const RemovedStep* CarryPlan::step_in_the_way(ByteView old_image, bool is_stoppe
 
 void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                       std::vector<std::string>* losses) const {
+  std::span<const RunCopy> copies = run_copies_;
+  if (!copies.empty() && !undoes_live_runs_ && has_run_flag(old_image, kMidRun)) copies = {};
   const auto take = [&](const Step& step) {
     for_each_element(step.repeats, step.from, step.to, [&](Region source, Region target) {
-      const ByteView from = old_image.subspan(source.offset, source.size);
+      ByteView from = old_image.subspan(source.offset, source.size);
+      // Only a plain copy can take in several variables.
+      for_each_undone(copies, old_image, source, [&](std::uint32_t /*offset*/, ByteView before) {
+        if (before.size() == from.size()) from = before;
+      });
       const ByteSpan to = new_image.subspan(target.offset, target.size);
       if (step.mask != UINT8_MAX) {
         to[0] = (to[0] & ~step.mask) | (from[0] & step.mask);
       } else if (!step.conversion) {
         copy_bytes(from, to.data());
+        for_each_undone(copies, old_image, source, [&](std::uint32_t offset, ByteView before) {
+          copy_bytes(before, &to[offset]);
+        });
       } else if (!step.conversion(from, to) && losses != nullptr && !step.loss.empty() &&
                  std::ranges::find(*losses, step.loss) == losses->end()) {
         losses->push_back(step.loss);
@@ -257,6 +282,7 @@ std::vector<Region> CarryPlan::sources() const {
     if (is_read.size() < from.end()) is_read.resize(from.end());
     std::fill_n(is_read.begin() + from.offset, from.size, true);
   };
+  for (const RunCopy& copy : run_copies_) note(copy.region(), {});
   for (const Step& count : counts_) for_each_element(count.repeats, count.from, {}, note);
   for (const Step& step : steps_) for_each_element(step.repeats, step.from, step.to, note);
   std::vector<Region> joined;

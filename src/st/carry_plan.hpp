@@ -7,6 +7,7 @@
 #include <set>
 
 #include "st/program.hpp"
+#include "st/run_copy.hpp"
 
 namespace vplc::st {
 
@@ -86,6 +87,12 @@ class CarryPlan {
   void mirror(const Twin& twin, Bytes bits);
   /// After all else, the member gets what its address holds.
   void refresh(const Twin& twin) { refreshed_.push_back(twin); }
+  /// Has the steps read from each of these that is usable. A change takes along the variables that
+  /// are not retained, so it does that only after a fault, whose resume will reset those.
+  void undo_half_runs(std::vector<RunCopy> copies, Carry carry) {
+    run_copies_ = std::move(copies);
+    undoes_live_runs_ = carry == Carry::retained_only;
+  }
   /// A loss that depends on no value.
   void lose(const std::string& loss);
   /// The same, for all of a variable or member.
@@ -156,6 +163,8 @@ class CarryPlan {
   std::size_t steps_before_mirrors_ = 0;
   std::vector<Mirror> mirrors_;
   std::vector<Twin> refreshed_;
+  std::vector<RunCopy> run_copies_;
+  bool undoes_live_runs_ = false;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
   std::set<std::string> dropped_;

@@ -13,6 +13,7 @@
 #include "st/front/folders.hpp"
 #include "st/given_values.hpp"
 #include "st/image/layout.hpp"
+#include "st/image/stored_layout.hpp"
 #include "st/image/tags.hpp"
 #include "st/image/variables.hpp"
 #include "st/input_differences.hpp"
@@ -52,6 +53,7 @@ class CompiledProgram final : public Program {
         sliced_tasks_(list_sliced_tasks(translation.emitted, options.dialect.rules)),
         event_tasks_(list_event_tasks(*module_, plan_, translation.emitted)),
         task_records_(std::move(translation.emitted.task_records)),
+        run_copies_(std::move(translation.emitted.run_copies)),
         sites_(std::move(translation.emitted.fault_sites)),
         places_(std::move(translation.places)),
         causes_(std::move(translation.emitted.causes)),
@@ -73,7 +75,7 @@ class CompiledProgram final : public Program {
     join_twins(image_);
     Layout layout =
         describe_layout(*module_, tags, of_blocks, twins_, writes, plan_.scratch, options);
-    layout_ = std::move(layout.whole);
+    layout_ = with_run_copies(std::move(layout.whole), run_copies_);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     separate_names(tags);
     for (Tag& tag : tags) tag.strings = options.dialect.strings;
@@ -179,6 +181,7 @@ class CompiledProgram final : public Program {
   [[nodiscard]] const ButtonReaders& button_readers() const { return button_readers_; }
   [[nodiscard]] const auto& task_records() const { return task_records_; }
   [[nodiscard]] std::span<const SlicedTask> sliced_tasks() const { return sliced_tasks_; }
+  [[nodiscard]] std::span<const RunCopy> run_copies() const { return run_copies_; }
   [[nodiscard]] std::span<const EventTask> event_tasks() const { return event_tasks_; }
 
   [[nodiscard]] Bytes set_up_with(std::span<const GivenValue> values) const {
@@ -299,6 +302,7 @@ class CompiledProgram final : public Program {
   std::vector<SlicedTask> sliced_tasks_;
   std::vector<EventTask> event_tasks_;
   decltype(EmittedProgram::task_records) task_records_;
+  std::vector<RunCopy> run_copies_;
   ButtonReaders button_readers_;
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> places_;
@@ -382,6 +386,11 @@ bool keeps_faulted_scan(const Program& program, ByteView image) {
 std::span<const SlicedTask> sliced_tasks_of(const Program& program) {
   const CompiledProgram* const compiled = compiled_in(&program);
   return compiled != nullptr ? compiled->sliced_tasks() : std::span<const SlicedTask>();
+}
+
+std::span<const RunCopy> run_copies_of(const Program& program) {
+  const CompiledProgram* const compiled = compiled_in(&program);
+  return compiled != nullptr ? compiled->run_copies() : std::span<const RunCopy>();
 }
 
 std::span<const EventTask> event_tasks_of(const Program& program) {

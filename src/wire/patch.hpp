@@ -51,18 +51,20 @@ inline bool change_nothing(ByteView patches, ByteView image) {
   return true;
 }
 
+/// A damaged one matches too.
+bool any_patch(ByteView patches, const auto& matches) {
+  for (Reader reader(patches); reader.more();) {
+    Patch patch;
+    reader(patch);
+    if (!reader.ok() || matches(patch)) return true;
+  }
+  return false;
+}
+
 /// Whether two runs of patches set any of the same bits.
 inline bool share_a_bit(ByteView some, ByteView others) {
-  const auto any_in = [](ByteView patches, const auto& matches) {
-    for (Reader reader(patches); reader.more();) {
-      Patch patch;
-      reader(patch);
-      if (!reader.ok() || matches(patch)) return true;
-    }
-    return false;
-  };
-  return any_in(some, [&](const Patch& one) {
-    return any_in(others, [&](const Patch& other) {
+  return any_patch(some, [&](const Patch& one) {
+    return any_patch(others, [&](const Patch& other) {
       return (one.mask & other.mask) != 0 && one.offset < other.offset + other.bytes.size() &&
              other.offset < one.offset + one.bytes.size();
     });

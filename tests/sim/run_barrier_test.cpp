@@ -1,7 +1,6 @@
 // A change, a backup, a restore and a shutdown each wait for a scan with no run under way, and hold
 // up no quicker task meanwhile.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/file.hpp"
 #include "sim/scenario.hpp"
@@ -94,6 +93,17 @@ class Line : public Scenario {
     return number;
   }
   std::int32_t value(const std::string& name) { return value(name, read(false)); }
+
+  Outcome write(const std::string& name, std::int32_t number) {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::write;
+      request.id = world.random().next() | 1;
+      wire::append_patch(request.bytes,
+                         {.offset = running().program->find_tag(name).region.offset,
+                          .bytes = std::bit_cast<std::array<std::uint8_t, 4>>(number)});
+    };
+    return world.call(world.primary(0).value(), {0, prepare, 3s});
+  }
 
   Outcome restore() {
     const auto prepare = [&](Request& request) {
@@ -208,9 +218,11 @@ TEST(RunBarrier, EventTasksThatCannotBeHeldStopNoOtherTask) {
 }
 
 /// Of 20 power cuts beside that task, those after which a run finds half of an earlier one.
-int torn_by_power_cuts(std::string_view settings, int rounds) {
-  const Programs programs = compile(fmt::format(
-      "TASK T({}, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := {});", settings, rounds));
+int torn_by_power_cuts(std::string_view settings, int rounds, Level rules = kNewestLevel) {
+  const Programs programs =
+      compile(fmt::format("TASK T({}, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := {});",
+                          settings, rounds),
+              rules);
   int torn = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Line line(programs, seed);
@@ -230,14 +242,34 @@ int torn_by_power_cuts(std::string_view settings, int rounds) {
 }
 
 TEST(RunBarrier, APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough) {
-  EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#100ms", 5500), 0);
-  EXPECT_EQ(torn_by_power_cuts("CONTINUOUS := TRUE", 5500), 0);
+  // The rules of 0.8 have no copy to go back to.
+  EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#100ms", 5500, Level::k0_8), 0);
+  EXPECT_EQ(torn_by_power_cuts("CONTINUOUS := TRUE", 5500, Level::k0_8), 0);
 }
 
-// power-cut-leaves-half-a-run.md
-TEST(KnownBugRunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
-  const int torn = torn_by_power_cuts("INTERVAL := T#600ms", 32000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(torn, 0), "torn");
+TEST(RunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
+  EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#600ms", 32000), 0);
+}
+
+TEST(RunBarrier, NoPowerCutUndoesAWriteInTheMiddleOfARun) {
+  const Programs programs = compile(
+      "TASK T(INTERVAL := T#20s, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1000000);");
+  // The first is what the run has made of it, so that write changes no byte.
+  for (const std::int32_t stock : {-1, 500}) {
+    Line line(programs, 1);
+    line.run_periods(100);
+    ASSERT_EQ(line.value("A.Stock"), -1);
+    ASSERT_EQ(line.write("A.Stock", stock), Outcome::done);
+    line.run_periods(500);
+    line.world.excuse_deadlines();
+    for (const std::uint32_t host : {0, 1, 2}) line.host(host).crash();
+    line.world.start_hosts();
+    line.world.run_for(3s);
+    ASSERT_TRUE(line.world.resume(0));
+    line.run_periods(500);
+    // The next run has taken one more.
+    EXPECT_EQ(line.value("A.Stock"), stock - 1);
+  }
 }
 
 TEST(LateScan, GivesAContinuousTaskNoSliceThoughNoTaskHasAnInterval) {

@@ -390,10 +390,12 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
 
 std::span<const ByteView> Clients::apply_presses(Image& image, const st::Program& program,
                                                  std::span<const ByteView> writes) {
-  const ByteView patches = show_presses(image, program, press_patches_);
-  if (patches.empty()) return writes;
-  applied_[writes.size()] = patches;
-  return {applied_.data(), writes.size() + 1};
+  std::size_t applied = writes.size();
+  for (const ByteView patches :
+       {runs_.spoil_copies(image, program, writes), show_presses(image, program, press_patches_)}) {
+    if (!patches.empty()) applied_[applied++] = patches;
+  }
+  return {applied_.data(), applied};
 }
 
 void Clients::follow_presses(Image& image, Cycle cycle, bool ran) {

@@ -116,7 +116,7 @@ class Clients {
   Instant began_;
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
-  std::array<ByteView, kMostWaiting + kRoomForStops + 2> applied_{};
+  std::array<ByteView, kMostWaiting + kRoomForStops + 3> applied_{};
   /// Gives one of those, in a scan that steers the tasks' runs.
   RunSteering runs_;
   /// The last of those, in a scan that has presses.

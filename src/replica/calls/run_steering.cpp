@@ -73,6 +73,28 @@ ByteView RunSteering::steer(Image& image, std::optional<std::uint32_t> late_mark
   return patches.written();
 }
 
+ByteView RunSteering::spoil_copies(Image& image, const st::Program& program,
+                                   std::span<const ByteView> writes) {
+  wire::Writer patches(spoiling_patches_);
+  for (const st::RunCopy& copy : st::run_copies_of(program)) {
+    const auto is_pressed = [&](const Press& press) {
+      return copy.overlaps({press.button.offset(), 1});
+    };
+    const auto is_written = [&](ByteView write) {
+      return wire::any_patch(write, [&](const wire::Patch& patch) {
+        return copy.overlaps({patch.offset, static_cast<std::uint32_t>(patch.bytes.size())});
+      });
+    };
+    if (std::ranges::any_of(image.ledger().presses.all(), is_pressed)) {
+      put(image, patches, copy.offset, st::RunCopy::barred);
+    } else if (image.program()[copy.offset] == st::RunCopy::usable &&
+               std::ranges::any_of(writes, is_written)) {
+      put(image, patches, copy.offset, st::RunCopy::unusable);
+    }
+  }
+  return patches.written();
+}
+
 /// Tasks are held from the slowest down: a task begins no run once each run under way is no longer
 /// than its own interval or its own run. So it waits only for tasks that are as quick as itself.
 void RunSteering::wind_down(Image& image, wire::Writer& patches) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/state/image.hpp"
+#include "st/run_copy.hpp"
 #include "st/task_runs.hpp"
 
 namespace vplc::replica {
@@ -26,6 +27,10 @@ class RunSteering {
   /// `late_mark`. Applies the patches and returns them. They are empty in nearly every scan, and
   /// last until the next call.
   ByteView steer(Image& image, std::optional<std::uint32_t> late_mark);
+
+  /// No restart may undo a client's write, or bring a press back. So this gives up the
+  /// st::RunCopy of any variable that has one. It applies and returns its patches as `steer` does.
+  ByteView spoil_copies(Image& image, const st::Program& program, std::span<const ByteView> writes);
 
  private:
   /// Any further sliced tasks are held whenever another one is.
@@ -52,6 +57,7 @@ class RunSteering {
   std::size_t exemption_count_ = 0;
   std::array<Exemption, kMostSteered> exemptions_{};
   std::array<std::uint8_t, 64 * (kMostSteered + 1)> patches_{};
+  std::array<std::uint8_t, 16 * st::kMostRunCopies> spoiling_patches_{};
 };
 
 }  // namespace vplc::replica

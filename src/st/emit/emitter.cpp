@@ -59,11 +59,13 @@ EmittedProgram Emitter::emit() {
     drop_unused_functions();
   }
   for (auto& [task, offset] : records_) offset += size;
+  for (RunCopy& copy : run_copies_) copy.offset += size;
   CProgram code{header + declarations_, divide_into_units(functions_), has_diagrams_};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code),    views.end(),         std::move(sites_),
-          std::move(causes_), reads_calendar_,     std::move(stack_frames_),
-          std::move(lent_),   std::move(records_), views};
+  return {std::move(code),       views.end(),         std::move(sites_),
+          std::move(causes_),    reads_calendar_,     std::move(stack_frames_),
+          std::move(lent_),      std::move(records_), views,
+          std::move(run_copies_)};
 }
 
 void Emitter::find_starting() {

@@ -15,6 +15,7 @@
 #include "st/emit/units.hpp"
 #include "st/emit/wire_plan.hpp"
 #include "st/emit/write_set.hpp"
+#include "st/run_copy.hpp"
 
 namespace vplc::st {
 
@@ -32,6 +33,7 @@ struct EmittedProgram {
   std::vector<std::pair<const LongTask*, std::uint32_t>> task_records;
   /// See task_views.hpp.
   Region views;
+  std::vector<RunCopy> run_copies;
 };
 
 class Emitter {
@@ -229,6 +231,8 @@ class Emitter {
   std::string_view open_counted_loop(const Statement& loop, const ForHeading& heading,
                                      std::uint64_t rounds, std::uint64_t spent);
   void take_turn(const Statement& program);
+  /// Declares the task's `run_copy`, and makes room for it. False if it gets none.
+  bool declare_run_copy(const LongTask& task);
   [[nodiscard]] std::string slices_header() const;
   void drop_unused_functions();
 
@@ -344,6 +348,7 @@ class Emitter {
   std::map<const LongTask*, Sliced> sliced_;
   /// Their part of the image follows the scratch space, and these offsets count from there.
   std::vector<std::pair<const LongTask*, std::uint32_t>> records_;
+  std::vector<RunCopy> run_copies_;
   std::uint32_t task_bytes_ = 0;
   std::uint32_t last_view_ = 0;
 

@@ -36,6 +36,22 @@ BitsInReach::BitsInReach(const Module& module, const ImagePlan& plan, const Expr
     : plan_(plan) {
   visit(call);
   visit(*call.callee);
+  visit_targets_of_pointers(module);
+}
+
+BitsInReach::BitsInReach(const Module& module, const ImagePlan& plan, const Block& code)
+    : plan_(plan) {
+  visit(code);
+  for_each_operand(code, [&](const Expression& operand) { visit_callees(operand); });
+  visit_targets_of_pointers(module);
+}
+
+void BitsInReach::visit_callees(const Expression& value) {
+  if (value.callee != nullptr) visit(*value.callee);
+  for (const Expression& operand : value.operands) visit_callees(operand);
+}
+
+void BitsInReach::visit_targets_of_pointers(const Module& module) {
   if (!follows_pointers_) return;
   const auto visit_targets = [&](const auto& variables) {
     for (const Variable& variable : variables) {

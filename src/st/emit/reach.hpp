@@ -14,6 +14,7 @@ std::optional<BitRange> bits_of(const Expression& place, const ImagePlan& plan);
 class BitsInReach {
  public:
   BitsInReach(const Module& module, const ImagePlan& plan, const Expression& call);
+  BitsInReach(const Module& module, const ImagePlan& plan, const Block& code);
 
   [[nodiscard]] bool has(std::uint64_t bit) const;
   /// It may then use more than `ranges`: a member of an instance, or what lies beside a target.
@@ -24,6 +25,8 @@ class BitsInReach {
   void visit(const Expression& value);
   void visit(const Block& block);
   void visit(const Pou& pou);
+  void visit_callees(const Expression& value);
+  void visit_targets_of_pointers(const Module& module);
 
   const ImagePlan& plan_;
   std::set<const Pou*> visited_;

@@ -7,6 +7,7 @@
 #include "st/embedded.hpp"
 #include "st/emit/emitter.hpp"
 #include "st/emit/io_spans.hpp"
+#include "st/emit/task_variables.hpp"
 #include "st/limits.hpp"
 #include "st/prescan.hpp"
 
@@ -259,11 +260,35 @@ void Emitter::take_turn(const Statement& program) {
                             ? ". Or a stretch between UID and UIE is over the step budget"
                             : "")),
        routine.function);
-  line("TRY({}(c, m, k, &plan, {}));", holds_events ? "take_event" : "take_turn",
-       value(program.branches[0].condition.value()));
   task_bytes_ = align_up(own + 2 * io_bytes + frame_bytes, kLineBytes);
   if (task_bytes_ > kMaxImageBytes)
     fail(task.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
+  const std::string_view take = holds_events ? "take_event" : "take_turn";
+  const std::string is_due = value(program.branches[0].condition.value());
+  if (!declare_run_copy(task)) return line("TRY({}(c, m, k, &plan, {}));", take, is_due);
+  line("const int is_due = {};", is_due);
+  line("const u64 digest = begin_copy(m, k, &plan, &copy, is_due);");
+  line("TRY({}(c, m, k, &plan, is_due));", take);
+  line("end_copy(m, k, &plan, &copy, digest);");
+}
+
+bool Emitter::declare_run_copy(const LongTask& task) {
+  if (options_.dialect.rules < Level::k0_9 || run_copies_.size() == kMostRunCopies) return false;
+  const auto [kept, shared] = variables_of(task, module_, plan_);
+  const RunCopy copy{task_bytes_, kept};
+  // A program that is near the limit must not be refused for its copies.
+  if (kept.empty() || plan_.scratch + copy.region().end() > kMaxImageBytes / 4 * 3) return false;
+  const auto declare = [&](std::string_view name, std::span<const Region> regions) {
+    std::string listed;
+    for (const auto [offset, size] : regions) listed += fmt::format("{{{}, {}}},\n", offset, size);
+    line("static const stretch {}[] = {{\n{}{{0, 0}}}};", name, listed);
+  };
+  declare("kept", kept);
+  declare("shared", shared);
+  line("static const run_copy copy = {{IMAGE_BYTES + {}, kept, shared}};", copy.offset);
+  task_bytes_ = align_up(copy.region().end(), kLineBytes);
+  run_copies_.push_back(copy);
+  return true;
 }
 
 std::string Emitter::slices_header() const {
@@ -273,9 +298,10 @@ std::string Emitter::slices_header() const {
   };
   return fmt::format(
       "#define SLICES_MARK {:d}\n#define STACK_COUNT {}\n#define HOLDS_AT {}\n#define "
-      "PRESCANNED_AT {}\n{}{}",
+      "PRESCANNED_AT {}\n{}{}{}",
       options_.mark_writes, kStackCountAt, offset_of(kLogixHolds), offset_of(kPrescanned),
-      embedded::slices_h, options_.dialect.rules >= Level::k0_9 ? embedded::held_runs_h : "");
+      embedded::slices_h, options_.dialect.rules >= Level::k0_9 ? embedded::held_runs_h : "",
+      run_copies_.empty() ? "" : embedded::run_copies_h);
 }
 
 /// Most code of a long task is needed only in the form that can pause.

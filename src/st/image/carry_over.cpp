@@ -873,6 +873,8 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     }
     std::vector<Piece> unlinked = take_link_notes(from);
     take_link_notes(to);
+    std::vector<RunCopy> copies = take_run_copies(from, old_bytes);
+    take_run_copies(to, new_bytes);
     const bool same_layout = are_alike(from, to);
     CarriedWires wires(from, to);
     if (same_layout && !from.contains("declared")) {
@@ -900,6 +902,7 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     for (const Piece& piece : carrier.replaced) carrier.plan.replace(piece);
     carrier.plan.end_variables();
     carrier.wires.mirror(carrier.plan);
+    carrier.plan.undo_half_runs(std::move(copies), carry);
     return std::move(carrier.plan);
   } catch (const json::exception& error) {
     throw InputError(fmt::format("a saved layout is damaged: {}", error.what()));

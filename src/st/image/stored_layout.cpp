@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/error.hpp"
 #include "st/syntax/source.hpp"
 
 namespace vplc::st {
@@ -96,6 +97,31 @@ std::vector<Piece> take_link_notes(json& layout) {
     unlinked.push_back({note.at(0), note.at(1), note.at(2).get<Bytes>()});
   layout.erase("unlinked");
   return unlinked;
+}
+
+std::string with_run_copies(std::string layout, std::span<const RunCopy> copies) {
+  if (copies.empty()) return layout;
+  json notes = json::array();
+  for (const RunCopy& copy : copies) {
+    json variables = json::array();
+    for (const auto [offset, size] : copy.variables) variables.push_back({offset, size});
+    notes.push_back(json::array({copy.offset, variables}));
+  }
+  return "{\"run_copies\":" + notes.dump() + ',' + layout.substr(1);
+}
+
+std::vector<RunCopy> take_run_copies(json& layout, std::size_t image_bytes) {
+  std::vector<RunCopy> copies;
+  for (const json& note : layout.value("run_copies", json::array())) {
+    RunCopy& copy = copies.emplace_back(RunCopy{note.at(0)});
+    std::uint64_t end = copy.offset + 1ULL;
+    for (const json& each : note.at(1))
+      end += copy.variables.emplace_back(Region{each.at(0), each.at(1)}).size;
+    if (end > image_bytes)
+      throw InputError("a saved layout is damaged: a copy is outside the image");
+  }
+  layout.erase("run_copies");
+  return copies;
 }
 
 std::string with_dropped_notes(const std::string& layout, const std::set<std::string>& names) {

@@ -6,6 +6,7 @@
 
 #include "st/image/namesakes.hpp"
 #include "st/program.hpp"
+#include "st/run_copy.hpp"
 
 namespace vplc::st {
 
@@ -31,6 +32,11 @@ std::vector<Naming> namings_of(const nlohmann::json& owner, const char* list);
 std::string with_link_notes(const std::string& layout, std::span<const Piece> unlinked);
 /// Removes those notes, and returns them.
 std::vector<Piece> take_link_notes(nlohmann::json& layout);
+
+/// Notes where the image has its copies, if it has any.
+std::string with_run_copies(std::string layout, std::span<const RunCopy> copies);
+/// Removes those notes, and returns them. Throws InputError if one lies outside the image.
+std::vector<RunCopy> take_run_copies(nlohmann::json& layout, std::size_t image_bytes);
 
 /// Notes that a program since this one has dropped these, as CarryPlan::dropped names them. A plan
 /// from the result leaves a variable of such a name at its initial value.
