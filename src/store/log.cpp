@@ -356,6 +356,7 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
 
 void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {
   if (record.membership) raise_level(Level::k0_8);
+  if (record.speedup.cycle != 0) raise_level(Level::k0_9);
   Entry& entry = entry_of(controller, record.birth, record.pedigree);
   take_start(entry, record);
   append_start(controller, entry);

@@ -29,7 +29,8 @@ std::vector<Region> parts_between_zeros(ByteView image) {
 Record start_record(std::uint32_t controller, const Entry& entry) {
   const bool is_resumed = entry.on_disk.start.pedigree != wire::Pedigree();
   const bool is_full = entry.move != 0 || entry.on_disk.start.holds != wire::Holds();
-  return {.kind = entry.on_disk.start.membership           ? Record::Kind::seated_start
+  return {.kind = entry.on_disk.start.speedup.cycle != 0   ? Record::Kind::paced_start
+                  : entry.on_disk.start.membership         ? Record::Kind::seated_start
                   : entry.on_disk.start.receipt.cycle != 0 ? Record::Kind::receipted_start
                   : is_full                                ? Record::Kind::full_start
                   : is_resumed                             ? Record::Kind::resumed_start

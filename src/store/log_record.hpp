@@ -31,7 +31,9 @@ struct Record {
     sparse,
     /// From format 6: a `whole` whose `bytes` are Entry::file_digest.
     filed,
-    last = filed
+    /// From format 6: a `seated_start` with a speedup.
+    paced_start,
+    last = paced_start
   };
 
   Kind kind = Kind::start;
@@ -55,7 +57,7 @@ struct Record {
   std::uint32_t image_bytes = 0;
 
   [[nodiscard]] bool is_start_from(Kind first) const {
-    return kind >= first && kind <= Kind::seated_start;
+    return (kind >= first && kind <= Kind::seated_start) || kind == Kind::paced_start;
   }
   [[nodiscard]] bool is_start() const {
     return kind == Kind::start || kind == Kind::old_start || kind == Kind::resumed_start ||
@@ -76,7 +78,8 @@ struct Record {
     if (m.kind == Kind::resumed_start) io(m.start.pedigree);
     if (m.is_start_from(Kind::full_start)) io(m.start.pedigree, m.start.holds, m.move);
     if (m.is_start_from(Kind::receipted_start)) io(m.start.receipt);
-    if (m.kind == Kind::seated_start) io(m.start.membership);
+    if (m.is_start_from(Kind::seated_start)) io(m.start.membership);
+    if (m.kind == Kind::paced_start) io(m.start.speedup.cycle, m.start.speedup.former_period);
     if (m.is_start()) {
       return io(m.start.started, m.start.abandoned, m.start.birth, m.memory, m.start.seats);
     }
