@@ -14,4 +14,4 @@
   | Both, of different cases, which the pages now tell apart | CX21, CX22, CX23, CX24, CX26, CX30, CX31 and CX33 |
   | The newer figure or list | CX7, CX14, CX25, CX27, CX28 and CX34 |
   | Both: an assumption that a fix could narrow is also a known issue | CX12 |
-- **Tests.** `test_it_does_not_come_back_on_after_a_shutdown` in tests/e2e/devices/test_safe_outputs.py, for CX3. It passes on release 0.8.0 too, since only the page was wrong.
+- **Tests.** `test_it_does_not_come_back_on_after_a_shutdown` in tests/e2e/devices/test_safe_outputs.py, for CX3. The product needed no change for it.
