@@ -73,6 +73,12 @@ void Auditor::scanned(const replica::ScanInput& input) {
         input.began - held_from <= std::max<Duration>(std::chrono::milliseconds(500), 3 * period),
         "a program's time went on after its outputs were safe");
   }
+  if (!input.forces.empty()) {
+    auto& spans = forced_[input.controller];
+    const wire::Cycle cycle = input.scan.cycle;
+    if (spans.empty() || spans.back().second + 1 != cycle) spans.emplace_back(cycle, cycle);
+    spans.back().second = cycle;
+  }
   const Change none{input.edition, input.edition};
   Change& last = changes_.try_emplace(input.controller, none).first->second;
   if (input.edition != last.to) last = {last.to, input.edition, input.scan.cycle};
@@ -122,6 +128,19 @@ void Auditor::resumed(std::uint32_t controller, wire::Cycle cycle, bool forced, 
     require(forced || cycle >= last, "a resume lost a confirmed write");
     last = std::min(last, cycle);
   }
+}
+
+void Auditor::resumed_to_run(std::uint32_t controller, wire::Cycle cycle) {
+  const auto stop = stops_.find(controller);
+  require(stop == stops_.end() || cycle >= stop->second, "a resume lost a confirmed stop");
+}
+
+void Auditor::began(std::uint32_t controller, wire::Cycle restored) {
+  const auto has_it = [&](const auto& span) {
+    return span.first <= restored && restored <= span.second;
+  };
+  if (std::ranges::any_of(forced_[setup_.plant.controllers[controller].id], has_it))
+    lost_forces_.insert(controller);
 }
 
 verify::Fault Auditor::permit_loss(std::uint32_t controller) {

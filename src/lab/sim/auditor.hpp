@@ -60,6 +60,16 @@ class Auditor {
   void confirmed_values(std::uint32_t controller, wire::Cycle cycle) {
     values_[controller] = std::max(values_[controller], cycle);
   }
+  /// A stop is on two disks, in this cycle.
+  void confirmed_stop(std::uint32_t controller, wire::Cycle cycle) { stops_[controller] = cycle; }
+  /// A start has been sent, and may take effect whatever its answer.
+  void start_sent(std::uint32_t controller) { stops_.erase(controller); }
+  /// A run has begun from the state of that cycle.
+  void began(std::uint32_t controller, wire::Cycle restored);
+  /// A run has begun from a state with forces, and so is rightly stopped.
+  [[nodiscard]] bool has_lost_forces(std::uint32_t controller) const {
+    return lost_forces_.contains(controller);
+  }
   std::uint32_t new_fault_id() { return ++faults_told_; }
   /// The controller may lose state from now on.
   verify::Fault permit_loss(std::uint32_t controller);
@@ -77,8 +87,10 @@ class Auditor {
   /// So many disks may have lost what they had confirmed.
   void excuse_lost_writes(std::size_t disks) { failed_disks_ = std::max(failed_disks_, disks); }
   /// An operator restarted the controller from this cycle's state. If it `spared` a silent host,
-  /// only writes of values must be there. Forces and deploys wait for no third disk.
+  /// only writes of values and stops must be there. Forces and deploys wait for no third disk.
   void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced, bool spared = false);
+  /// That resume has not stopped the controller of its own accord, so it must have every stop.
+  void resumed_to_run(std::uint32_t controller, wire::Cycle cycle);
   [[nodiscard]] std::uint32_t resumes() const { return resumes_; }
 
   /// Notes `failure` unless `condition` holds, and returns the condition.
@@ -105,6 +117,11 @@ class Auditor {
   /// By controller, the last write that at least one disk has confirmed, and at least two.
   std::vector<std::array<wire::Cycle, 2>> confirmed_;
   std::map<std::uint32_t, wire::Cycle> values_;
+  /// The cycle of each confirmed stop that no start has followed.
+  std::map<std::uint32_t, wire::Cycle> stops_;
+  /// By a controller's id, the first and last cycle of each run of scans that had forces.
+  std::map<std::uint32_t, std::vector<std::pair<wire::Cycle, wire::Cycle>>> forced_;
+  std::set<std::uint32_t> lost_forces_;
   /// The last of each controller, by its id.
   std::map<std::uint32_t, Change> changes_;
   /// The last scan of each, and its program's time.

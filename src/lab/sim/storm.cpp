@@ -447,10 +447,12 @@ void Storm::recover() {
   const Duration patience = 3s + trial_.periods(50);
   if (trial_.shape.linking == Linking::vital && losses_ > 0) resume_the_lost(patience);
   // A run that has lost a client's force begins stopped, and others may depend on it.
-  std::vector<bool> is_started(world_.controller_count(), trial_.shape.clients == 0);
+  std::vector<bool> is_started(world_.controller_count());
   const auto start_the_stopped = [&] {
     for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
-      if (is_started[i] || !world_.primary(i) || !world_.status(i).halts.by_operator) continue;
+      if (is_started[i] || !world_.auditor().has_lost_forces(i) || !world_.primary(i) ||
+          !world_.status(i).halts.by_operator)
+        continue;
       is_started[i] = true;
       world_.keep_starting(i);
     }

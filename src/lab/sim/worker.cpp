@@ -54,17 +54,29 @@ class Worker::Pending final : public replica::Request {
  public:
   Pending(Worker& worker, Call call) : worker_(worker), call_(std::move(call)) {
     call_.prepare(*this);
+    if (starts || command == replica::RunCommand::start || command == replica::RunCommand::run)
+      auditor().start_sent(call_.controller);
   }
 
   void finish(replica::Outcome outcome) noexcept override {
     const Running simulator(false);
     worker_.affect([this, outcome] {
+      if (outcome == replica::Outcome::done) tell_auditor();
       call_.answered(outcome, *this);
       worker_.pending_.remove_if([this](const Pending& each) { return &each == this; });
     });
   }
 
  private:
+  Auditor& auditor() { return worker_.host_.around_.auditor; }
+
+  void tell_auditor() {
+    if (kind == Kind::write && command == replica::RunCommand::stop && copies >= 2)
+      auditor().confirmed_stop(call_.controller, scan.cycle);
+    if (kind == Kind::restart && !begins_stopped())
+      auditor().resumed_to_run(call_.controller, scan.cycle);
+  }
+
   Worker& worker_;
   Call call_;
 };
@@ -397,7 +409,9 @@ void Worker::started(std::uint32_t controller, wire::ScanId from, std::uint64_t 
   for (const auto& seat : seats_) {
     const std::uint32_t index = seat.first;
     if (host_.around_.setup.plant.controllers[index].id != controller) continue;
-    if (const replica::SeatStatus begun = status(index); begun.unattended) {
+    const replica::SeatStatus begun = status(index);
+    host_.around_.auditor.began(index, begun.restored);
+    if (begun.unattended) {
       affect([=, this] { host_.around_.auditor.restarted(index, begun.restored, from.cycle); });
     }
   }
