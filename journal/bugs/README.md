@@ -2,33 +2,25 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 173
+## Open: 130
 
 ### Access
 
-- [`vplc check` measures only a slow task's first run](check-misses-a-spread-runs-traffic.md)
 - [An empty host that starts alone takes a level with no commit](empty-host-guesses-the-level.md)
 - [KB23: on three hosts, named tokens get 503 after a restart beside a dead host](kb23-restart-beside-dead-host-stops-tokens.md)
 - [The reference plant once did not start](reference-plant-once-did-not-start.md)
-- [Removed controllers stay in memory and in the log](removed-controllers-stay-in-the-log.md)
 - [Stalled host was found down](stalled-host-was-found-down.md)
-- [A `*` after a dot in a controller's name is no pattern](star-after-a-dot-matches-nothing.md)
 
 ### Clients
 
 - [A busy controller still answers some writes with 504](busy-controller-answers-some-writes-late.md)
 - [On a busy CPU, streams and SCADA's stops are late](busy-cpu-delays-streams.md)
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
-- [Any deploy holds up a panel's reads of a slow controller](deploy-holds-up-a-panels-reads.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
-- [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
-- [A lost controller delays OPC UA's new nodes](lost-controller-delays-opcua-nodes.md)
 - [Whoever reaches the Modbus port or the broker may write](modbus-and-mqtt-writes-need-no-token.md)
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
 - [MQTT devices get needless deaths in deploys and moves of seats](needless-deaths-of-mqtt-devices.md)
-- [The Machines panel calls old values live](page-calls-old-pictures-live.md)
-- [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 - [Four stated targets are missed](stated-targets-are-missed.md)
 - [Subscriptions said good for seconds after outputs had ended](subscriptions-said-good-too-long.md)
@@ -38,11 +30,9 @@
 ### Deploys
 
 - [A faster controller that is added shares the slow ones' thread](added-controller-shares-a-slow-lane.md)
-- [Cache keeps every program](cache-keeps-every-program.md)
 - [Deploys around moves of seats were refused or overlong](deploys-fail-around-seat-moves.md)
 - [Free memory creeps up over hundreds of deploys](free-memory-creeps-up-with-deploys.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
-- [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
 - [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
 - [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [Planning a change of a large program takes a host past 256 MB](planning-a-large-change-passes-256-mb.md)
@@ -51,7 +41,6 @@
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
 - [After a rollback, an edit of the same lines is refused](rolled-back-change-needs-keep.md)
 - [A shutdown does not bind a server that boots later](shutdown-binds-no-server-that-boots-later.md)
-- [Every start waits for a former period](start-waits-for-a-former-period.md)
 - [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Devices and fields
@@ -61,12 +50,10 @@
 - [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
 - [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
-- [A field that misses a second change of period holds outputs long](field-holds-outputs-by-an-old-period.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
-- [If pings are blocked, late inputs count as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
 - [A lossy cable at the devices moves the controller again and again](lossy-devices-move-the-controller.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
@@ -77,7 +64,6 @@
 - [While one device is off, each drain shows the controller as degraded](off-device-makes-drains-degraded.md)
 - [A new period for a controller with no couplers cuts off every field of 0.7.0](old-field-is-cut-off-by-a-new-period.md)
 - [A field that has missed a move drops the device's outputs briefly](outdated-field-drops-outputs.md)
-- [A stock device is missing from the table of couplers](page-leaves-out-stock-devices.md)
 - [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
 - [The program runs on while an adapter or station gets no outputs](program-runs-on-beside-a-deaf-adapter.md)
 - [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
@@ -111,54 +97,32 @@
 
 ### Links
 
-- [An added link resends a large one](added-link-resends-a-large-one.md)
-- [A chain of new links takes minutes to deploy](chain-of-links-deploys-slowly.md)
-- [A host that has missed a sender's move takes the receiver, and stops it](host-that-missed-a-move-stops-a-receiver.md)
-- [A receiver comes back late after an outage](receiver-returns-late.md)
 - [A ring passes on a value that no scan had](ring-passes-on-a-rehearsed-value.md)
-- [Slow lanes get a fifth of the link](slow-lanes-get-a-fifth-of-the-link.md)
-- [A link's receiver stays on a host that is deaf to full packets](small-mtu-halts-a-receiver.md)
 
 ### Starts and disks
 
 - [Writes and stops are lost if all disks go back](all-disks-go-back.md)
 - [After a clean stop, three hosts start only together](clean-start-needs-every-host.md)
-- [Beside full disks, a stop or start acts but fails after 10 s](commands-wait-for-a-full-disk.md)
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
-- [A host does not start if its cache has no room for a program's code](full-cache-keeps-a-host-off.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
-- [The log is as large as if every variable were retained](log-keeps-whole-images.md)
-- [After a longer period, spares get no receipts](longer-period-stops-the-receipts.md)
 - [A resume needs `--force` though nothing was lost](needless-forced-resumes.md)
 - [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
 - [A packaged host can take 15 minutes to stop](packaged-host-stops-slowly.md)
 - [Periods of 1 ms and 500 us are accepted, but do not hold](periods-under-2-ms-do-not-hold.md)
 - [A fault or a power cut leaves half a sliced run in retained values (partly open)](power-cut-leaves-half-a-run.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
-- [A shorter period hides a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
 
 ### Status and history
 
-- [One capture condition hides another](condition-hides-another.md)
-- [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
-- [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
 - [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [Healing a rack takes minutes](healing-a-rack-takes-minutes.md)
-- [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
-- [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
-- [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [One host of 300 passed 256 MB](one-host-of-300-passes-256-mb.md)
-- [The page advises draining every healthy host](page-advises-draining-sound-hosts.md)
-- [The page says both that a machine may be moving and that its outputs are safe](page-calls-unknown-outputs-safe.md)
-- [Seven smaller faults of the page](page-has-small-faults.md)
-- [A stop that could not make outputs safe looks like a success](page-shows-an-unsafe-stop-as-a-success.md)
 - [A station that needs over 10 s to get ready never connects](slow-station-never-connects.md)
-- [If one of two networks drops full packets, commands never change over](small-mtu-blinds-commands.md)
 - [A storm costs each host more history in a larger plant](storm-writes-more-history-in-a-larger-plant.md)
 - [A lost answer and a takeover end a station's alarms](takeover-ends-a-stations-alarms.md)
 
@@ -167,13 +131,11 @@
 - [A deploy that adds a controller can stall a device thread or a lane](added-controller-stalls-a-thread.md)
 - [With all couplers off, one failure took both a member and the only voter](couplers-off-and-a-lone-witness.md)
 - [A primary that is cut off beats standbys that pause](cut-off-primary-beats-paused-standbys.md)
-- [A cut-off primary with `hold_inputs` says `protected`](cut-off-primary-says-protected.md)
 - [A standby that reaches no device takes the line from a sound primary](cut-off-standby-takes-the-devices.md)
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
 - [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
-- [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
 - [With one standby, a stall and a death lose the controller](kb20-stall-then-death.md)
@@ -187,7 +149,6 @@
 - [A lossy host becomes second standby again](kb31-lossy-host-returns.md)
 - [The families `overlap` and `links` excuse cases in which deadlines are missed](kb39-overlap-and-links-excuses.md)
 - [Open: another thread can share a lane's heap](lane-shares-its-heap.md)
-- [A line runs on while its only standby could not take over](line-runs-on-with-a-cut-off-standby.md)
 - [Long scans still cost a line in a cut](long-scans-and-one-standby.md)
 - [A lossy path to the couplers moves lines away and back without end](lossy-path-moves-lines-without-end.md)
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
@@ -196,15 +157,11 @@
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [`protected` can rest on a standby that cannot hear an adapter or pass a station's frames](protected-rests-on-a-deaf-standby.md)
-- [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
+- [After a death, slow controllers wait seconds for their new standbys](repairs-are-slow-on-a-wide-network.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
-- [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
-- [A primary whose port drops full packets wins against two sound standbys](small-mtu-stops-a-line.md)
+- [A primary with one standby stays behind a port that drops its full packets](small-mtu-on-one-network.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
 - [With no real-time priority, a stall begins a storm](stall-with-no-priority-begins-a-storm.md)
-- [A standby's or tie-breaker's death loses latched pulses](standbys-death-loses-pulses.md)
-- [A takeover of slow controllers makes them stale](takeover-makes-slow-controllers-stale.md)
-- [A takeover resends a whole table, and its receivers halt](takeover-resends-a-large-link.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
 ## Assumed: 1
@@ -213,7 +170,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 1015
+## Closed: 1063
 
 ### Access
 
@@ -229,6 +186,7 @@
 - [A cam switch fires for a way that the axis never went](cam-switch-fires-with-no-travel.md)
 - [A changed `FB_init` loses its write, untold](changed-set-up-loses-its-write.md)
 - [A changed task waits longer than either interval](changed-task-waits-too-long.md)
+- [`vplc check` measures only a slow task's first run](check-misses-a-spread-runs-traffic.md)
 - [A shutdown was clean though a station took no safe values](clean-shutdown-with-refused-safe-values.md)
 - [A clock past the year 2116 spoiled every log](clock-past-2116-spoils-the-log.md)
 - [Commands went by one host of a line that the plant had left](commands-go-by-an-old-line.md)
@@ -278,6 +236,7 @@
 - [A failure of the flight recorder ended every host](recorder-ends-every-host.md)
 - [`vplc rekey` did not say that a field of 0.4.0 keeps the old key](rekey-silent-on-old-field.md)
 - [A released jog passes a limit](released-jog-passes-a-limit.md)
+- [Removed controllers stay in memory and in the log](removed-controllers-stay-in-the-log.md)
 - [A controller that is added again gets no witness, or runs on it](returned-controller-and-the-witness.md)
 - [`revoke` voided revisions that were good](revoke-voids-good-revisions.md)
 - [A revoked token's write was made afterwards](revoked-token-finishes-its-write.md)
@@ -309,6 +268,7 @@
 - [A start or reset that waited undid a later stop or trip](command-is-dated-late.md)
 - [Tags with several indexes count several times](commas-count-as-tags.md)
 - [A deploy or a drain drops a panel's stop that waits for its scan](deploy-drops-a-panels-stop.md)
+- [Any deploy holds up a panel's reads of a slow controller](deploy-holds-up-a-panels-reads.md)
 - [A disabled OPC UA item never got its tag back](disabled-opcua-item-loses-its-tag.md)
 - [OPC UA writes take a gigabyte in a host with many exposed tags](exposed-list-is-built-for-each-call.md)
 - [A host that cannot take one seat follows no amendment](failed-amendment-leaves-a-stream-stale.md)
@@ -316,6 +276,7 @@
 - [A force of one bit took a subrange out of its range](force-leaves-subrange.md)
 - [A forced output that VAR_CONFIG wires read as the program's value](forced-wired-output-reads-wrong.md)
 - [A former MQTT node undid the next node's stop](former-mqtt-node-undoes-a-stop.md)
+- [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
 - [One panel's idle button kept out another's starts](idle-button-keeps-out-starts.md)
 - [A panel's write after a second of silence was refused](idle-panel-write-is-refused.md)
 - [A client with no token could crowd others out, and large writes kept a host's memory](kb37-flood-and-large-writes.md)
@@ -325,6 +286,7 @@
 - [A late repeat of a stop stops the controller again](late-repeat-of-a-stop.md)
 - [A panel's held-up repeat overwrites the third identical write](late-repeat-undoes-a-third-write.md)
 - [Two lost frames trip a line, since other lines' lost answers switch off its repeats](lost-answers-switch-repeats-off.md)
+- [A lost controller delays OPC UA's new nodes](lost-controller-delays-opcua-nodes.md)
 - [Many exposed tags went stale on hosts that were short of CPU](many-tags-on-busy-hosts.md)
 - [`vplc write` took `-inf` for an option](minus-inf-taken-for-option.md)
 - [An MQTT command was dropped while a deploy exposed another tag](mqtt-command-is-dropped-in-a-deploy.md)
@@ -374,6 +336,7 @@
 - [A frozen OPC UA instance made a write after its timeout](opcua-write-outlives-a-freeze.md)
 - [Subscriptions with no session locked other OPC UA clients out](orphaned-subscriptions-lock-others-out.md)
 - [A Stop press is confirmed but never made, after a handover to a host of 0.8.0](owed-stop-is-lost-in-a-handover-to-0.8.0.md)
+- [The Machines panel calls old values live](page-calls-old-pictures-live.md)
 - [A panel could not stop a machine that had no standby](panel-cannot-stop-degraded-machine.md)
 - [A panel did not see its own write on a second connection](panel-misses-own-write.md)
 - [A panel's delayed setpoint can overwrite a later one](panel-setpoint-is-delayed.md)
@@ -449,6 +412,7 @@
 - [A rebuilt plant ran another program](backup-puts-a-file-in-a-shared-folder.md)
 - [`vplc backup` replaced a source file, or another controller's backup](backup-replaces-a-program.md)
 - [AND, OR and XOR wrapped their operands](bit-operator-wraps-early.md)
+- [Cache keeps every program](cache-keeps-every-program.md)
 - [Deploys, restarts and restores lost values at the addresses of wired members](carry-loses-wired-values.md)
 - [A deployed program runs under a new meaning after an upgrade](changed-meaning-runs-unasked.md)
 - [The deployers' clocks chose between revisions](clocks-choose-between-revisions.md)
@@ -498,6 +462,7 @@
 - [A controller that was healed gets no seat on an added host or witness](healed-controller-gains-no-seat.md)
 - [A hidden flag does not share its variable's retention](hidden-flag-lacks-its-variables-retention.md)
 - [A deploy to a stopped plant left no event](history-omits-stopped-deploy.md)
+- [A deploy fails if a stop or the hosts record a revision meanwhile](hosts-overtake-a-deploy.md)
 - [A state is saved under the layout of an earlier program with the same id](id-omits-names.md)
 - [The description's `initial` did not reach what is worked out from it](initial-misses-dependants.md)
 - [A plant of 0.4.0 that was never deployed does not pair if its `initial` feeds another value](initial-parts-undeployed-hosts.md)
@@ -518,6 +483,7 @@
 - [A grown plant got other seats once its revisions were lost](lost-revisions-move-seats.md)
 - [Void healing came back after lost revisions](lost-revisions-revive-void-healing.md)
 - [After lost revisions, a grown controller resumed from a host that it had outgrown](lost-revisions-void-the-members.md)
+- [Memory that is taken between an offer and its change can end a host](memory-taken-after-an-offer-ends-a-host.md)
 - [A machine without its `.known` file believed every revision](missing-mark-lets-any-revision-in.md)
 - [A controller that was moved while the plant was stopped ran twice](moved-controller-runs-twice.md)
 - [A variable that moved, grew or went overwrote those that it covered](moved-variable-overwrites-those-it-covers.md)
@@ -649,7 +615,9 @@
 - [A silent name server held up `vplc stop` for 80 s](silent-name-server-delays-stop.md)
 - [A deploy that had waited for a move went by its checks from before](slow-deploy-goes-by-old-checks.md)
 - [A slow etcd kept a host from ever taking named tokens](slow-etcd-starves-named-tokens.md)
+- [A `*` after a dot in a controller's name is no pattern](star-after-a-dot-matches-nothing.md)
 - [A start during a change of period holds up the whole deploy](start-during-a-change-of-period.md)
+- [Every start waits for a former period](start-waits-for-a-former-period.md)
 - [`vplc stop` brought back an old program](stop-brings-back-an-old-program.md)
 - [A stop waited for etcd, or was refused beside many writes](stop-is-held-up-or-refused.md)
 - [A controller with no running copy cannot be stopped](stop-of-a-lost-controller.md)
@@ -698,6 +666,7 @@
 - [A field never gets multicast again on a card that has come back](field-does-not-rejoin-multicast.md)
 - [A restarted field went back with a restored etcd](field-goes-back-with-restored-etcd.md)
 - [Behind a field, status bit 2 never tells of a device's trip](field-hides-a-devices-trip.md)
+- [A field that missed a second change of period held outputs long](field-holds-outputs-by-an-old-period.md)
 - [A field invents a pulse when a request fails](field-invents-a-pulse.md)
 - [A field keeps a revision that was deleted on purpose](field-keeps-a-deleted-revision.md)
 - [A field that missed a deploy kept its old `safe` and `stay_safe`](field-keeps-old-safe-values.md)
@@ -713,6 +682,7 @@
 - [A device that is added or removed never tries its second address](joining-device-keeps-its-first-address.md)
 - [A field with an empty folder unlocked `stay_safe` couplers](kb6-empty-field-folder-unlocks.md)
 - [A stateful firewall passes the test of UDP port 2222](knock-passes-a-stateful-firewall.md)
+- [If pings were blocked, late inputs counted as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A late or repeated reset releases a later lock of a device](late-reset-releases-a-device.md)
 - [A thread for devices that is always a little late hands its controllers over](late-thread-counts-as-stalled.md)
 - [A device that its field had left got no `setup` and no `safe`](left-device-is-neglected.md)
@@ -725,6 +695,7 @@
 - [One ignored ping drops a sound standby](lost-ping-drops-a-sound-standby.md)
 - [A lost refusal of a short read leaves a device unlocked](lost-refusal-leaves-a-device-unlocked.md)
 - [One lost packet trips a Modbus device on Debian 12's kernel](lost-request-trips-on-older-kernels.md)
+- [The manual contradicts itself in 34 places](manual-contradicts-itself.md)
 - [Many skipped revisions lock a machine that never left](many-skipped-revisions-lock.md)
 - [A move by the second address gives a device two controllers](move-by-second-address.md)
 - [A move to another field ends with status 3](move-to-a-field-ends-in-doubt.md)
@@ -756,8 +727,8 @@
 - [Outputs ignore the port that an adapter names](outputs-ignore-the-adapters-port.md)
 - [Scans that overrun leave the last outputs on](overruns-leave-devices-on.md)
 - [A socket that asks for any UDP port can get PROFINET's](own-socket-takes-profinets-port.md)
+- [A stock device is missing from the table of couplers](page-leaves-out-stock-devices.md)
 - [A deploy that passed a device between controllers exited with 1](passed-device-times-deploy-out.md)
-- [A pause in reading lost latched pulses, and nothing told](pause-in-reading-loses-pulses-untold.md)
 - [A `stay_safe` machine started when its field came back](permit-outlives-a-start.md)
 - [A program runs on zeros in place of a new device's inputs](program-runs-without-a-new-device.md)
 - [Protected two periods early](protected-two-periods-early.md)
@@ -789,6 +760,7 @@
 - [A field that had missed a rollback switched off the right field's couplers](stale-new-field-dismisses-old-one.md)
 - [An old notice switched off a coupler that had come back](stale-notice-switches-off-coupler.md)
 - [`protected`, though the standby gets no inputs from an adapter](standby-without-adapter-inputs.md)
+- [A standby's or tie-breaker's death lost latched pulses](standbys-death-loses-pulses.md)
 - [A `stay_safe` coupler needs no reset after a clean restart of a running plant](stay-safe-after-a-clean-restart.md)
 - [A `stay_safe` machine started when its device came back](stay-safe-released-without-proof.md)
 - [A `stay_safe` machine started by itself after a one-way cut](stay-safe-starts-after-one-way-cut.md)
@@ -808,6 +780,7 @@
 - [A drill calls a plant with `stay_safe` late](drill-ignores-stay-safe.md)
 - [Two owners beside a host of 0.3.0 (KB3)](kb3-two-owners-beside-0-3-0.md)
 - [The checker did not notice a lost force](kb40-checker-misses-a-lost-force.md)
+- [A drill counts a regroup that has waited for its turn as unprovoked](late-regroup-counts-as-unprovoked.md)
 - [The checker saw a standstill in a controller that had run all along](late-word-passes-for-a-standstill.md)
 - [The checker held a dead plant, a faulted program and a lost controller](n104-held-of-a-dead-plant.md)
 - [Replay refused sound recordings](n112-replay-refuses-sound-recordings.md)
@@ -948,12 +921,15 @@
 
 ### Links
 
+- [An added link resends a large one](added-link-resends-a-large-one.md)
 - [A PROGRAM that is added to a receiver puts a held link back to `initial`](added-program-resets-a-held-link.md)
 - [A button that a link once took stays on](button-that-a-link-once-took-stays-on.md)
+- [A chain of new links takes minutes to deploy](chain-of-links-deploys-slowly.md)
 - [The first deploy with new rules breaks the link of an array that an enumeration bounds](change-of-rules-breaks-a-named-link.md)
 - [Dead senders block drains](dead-senders-block-drains.md)
 - [A held link that is added in a stop is not waited for](held-link-added-in-a-stop.md)
 - [Held link runs on a declared value](held-link-runs-on-a-declared-value.md)
+- [A host that has missed a sender's move takes the receiver, and stops it](host-that-missed-a-move-stops-a-receiver.md)
 - [A link's held value was outside the memory checksum](kb12-held-value-outside-checksum.md)
 - [A program ran on a new coupler's zeros, or a changing link's old value](kb7-new-coupler-or-link-unawares.md)
 - [A safety module's output keeps its saved TRUE](left-out-safety-output-stays-on.md)
@@ -964,12 +940,16 @@
 - [A write that was sent once counted twice, and a `start` undid a later `stop`](n13-change-sent-once-counts-twice.md)
 - [A machine ran on a dead or removed interlock](n79-dead-or-removed-interlock.md)
 - [A link to a missing controller gave no message](page-hides-a-missing-controller.md)
+- [A receiver comes back late after an outage](receiver-returns-late.md)
 - [A ring's rehearsal had an old time of day](rehearsal-has-an-old-time-of-day.md)
 - [A removed link stays valid after a restart, or under a new name](removed-link-outlives-a-restart.md)
 - [A ring faults in a rehearsal](ring-faults-in-a-rehearsal.md)
 - [A ring of links started motors on old values](ring-starts-on-old-values.md)
 - [A ring started, halted and started again](ring-starts-twice.md)
 - [A sender's first shorter period cuts its links](shorter-period-cuts-a-senders-links.md)
+- [Slow lanes get a fifth of the link](slow-lanes-get-a-fifth-of-the-link.md)
+- [A link's receiver stays on a host that is deaf to full packets](small-mtu-halts-a-receiver.md)
+- [A takeover resends a whole table, and its receivers halt](takeover-resends-a-large-link.md)
 - [Takeover resends whole links](takeover-resends-whole-links.md)
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
 - [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
@@ -988,6 +968,7 @@
 - [A clean stop on a full disk lost scans, with exit status 0](clean-stop-beside-full-disk.md)
 - [With a clock that is behind, a resume said "saved 0.0 s ago", and did not name an empty disk](clock-behind-hides-loss-in-resume.md)
 - [A rebuilt plant with no `name` lacked its machine code](code-is-signed-for-a-folders-name.md)
+- [Beside full disks, a stop or start acts but fails after 10 s](commands-wait-for-a-full-disk.md)
 - [A confirmed press for a slow task is lost in a power cut](confirmed-press-is-lost-in-a-power-cut.md)
 - [A copy of the disks that is put back a second time starts the machine](copy-put-back-twice-runs.md)
 - [A cut-off host advised a forced resume of a running controller](cut-off-host-advises-force.md)
@@ -1014,6 +995,7 @@
 - [Another plant's disk brought its program and its tokens](foreign-disk-brings-more-than-its-log.md)
 - [Another plant's disk won a resume over two good ones](foreign-disk-wins-a-resume.md)
 - [A former host's disk undoes confirmed writes](former-host-undoes-writes.md)
+- [A host does not start if its cache has no room for a program's code](full-cache-keeps-a-host-off.md)
 - [A nearly full disk made a host exit at every start](full-disk-keeps-host-from-starting.md)
 - [A host with a full disk keeps its copies, so no write is confirmed](full-disk-keeps-its-copies.md)
 - [A host with a full disk started the withdrawn program](full-disk-starts-withdrawn-program.md)
@@ -1032,8 +1014,10 @@
 - [Two families had been narrowed to pass (KB39)](kb39-narrowed-families.md)
 - [A changed seat and a forgetful disk began a first run (KB4)](kb4-first-run-beside-a-silent-state.md)
 - [A controller that was left out of the plant for one run came back `lost`](left-out-controller-comes-back-lost.md)
+- [The log is as large as if every variable were retained](log-keeps-whole-images.md)
 - [A controller that is down to one host cannot be resumed from an older log](lone-controller-cannot-be-resumed.md)
 - [A controller that gave up its standbys needed a forced resume](lone-disk-seems-old-after-a-rebuild.md)
+- [After a longer period, spares get no receipts](longer-period-stops-the-receipts.md)
 - [One bad disk and a late host started an old run](n1-bad-disk-restarts-old-run.md)
 - [One `vplc resume --lost` started stopped machines, and hid what was lost](n10-resume-lost-starts-stopped.md)
 - [A drill of a power cut passed disks that lost everything](n105-power-cut-excuses-empty-disks.md)
@@ -1080,6 +1064,7 @@
 - [An empty disk catches up too early, or never](seat-catches-up-wrongly.md)
 - [After two moves, new hosts stand in for the only disk](second-move-lets-new-hosts-stand-in.md)
 - [A second shutdown keeps a whole plant stopped](second-shutdown-keeps-the-plant-stopped.md)
+- [A shorter period hid a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
 - [A faulted controller with a long period could not be resumed over HTTP](slow-controller-cannot-be-resumed.md)
 - [A power cut loses two seconds, with no alarm before it](sluggish-disk-raises-no-alarm.md)
 - [A start drops a stored value that has lost its `RETAIN`](start-drops-what-lost-its-retain.md)
@@ -1101,10 +1086,13 @@
 - [A member that is made `NON_RETAIN` while the plant is off keeps its value](added-non-retain-is-ignored.md)
 - [Captures and the program view miss values of wired tags](captures-miss-wired-values.md)
 - [Captures could take a host past 256 MB](captures-past-256-mb.md)
+- [One capture condition hides another](condition-hides-another.md)
 - [Condition past the rate leaves no trace](condition-past-the-rate-leaves-no-trace.md)
+- [A confirmed command can be missing from the history](confirmed-command-lacks-its-event.md)
 - [`needs_consent` never ended in the history](consent-alarm-never-ends.md)
 - [A continuous task, or one with SINGLE, misses latched pulses and trips](continuous-task-misses-pulses-and-trips.md)
 - [Cut off host lists no conditions](cut-off-host-lists-no-conditions.md)
+- [A cut-off primary with `hold_inputs` says `protected`](cut-off-primary-says-protected.md)
 - [A dead rack left a host out of the history](dead-rack-leaves-host-untold.md)
 - [Beside two event tasks a deploy never takes effect](deploy-beside-event-tasks-never-ends.md)
 - [A drive floats during a slow task's first run](drive-floats-in-a-first-run.md)
@@ -1112,15 +1100,19 @@
 - [`/v1/events` said too early that there were no more](events-end-too-early.md)
 - [One failed read of a station's diagnoses was taken for none](failed-read-hides-a-diagnosis.md)
 - [A fault's event named the line of an older source](fault-event-has-old-line.md)
+- [A faulted controller faults again in the history at each start](fault-is-told-again-at-each-start.md)
 - [The fault page promised more than the known issues allow](fault-page-promises-too-much.md)
 - [Firewall hides a dead network](firewall-hides-a-dead-network.md)
 - [Folded events took another kind's name](folded-events-change-kind.md)
 - [Healing tells of a move as it begins, and nothing tells that it is over](healing-is-told-before-it-is-done.md)
 - [A controller's history hid every fault after the first](history-hides-later-faults.md)
+- [The history keeps a deposed primary's word that the line waits](history-keeps-a-deposed-primarys-word.md)
 - [The history repeats an address](history-repeats-an-address.md)
+- [The history tells of a loss while the controller runs beyond a cut](history-tells-of-a-loss-beyond-a-cut.md)
 - [`vplc status` took over a second, and showed a slow host as down](kb32-slow-status.md)
 - [A kept capture could lack its event, or be counted for each host](kept-capture-is-miscounted.md)
 - [`latch` drops the edges of a short halt](latch-drops-edges-of-a-short-halt.md)
+- [A longer period empties the capture of a fault just before it](longer-period-empties-a-capture.md)
 - [A host on a lossy link fetches one page of the history for ever](lossy-host-fetches-the-history-for-ever.md)
 - [The history tells of a loss just after the start that ended it](lost-is-told-after-a-start.md)
 - [One lost packet makes the status call a sound host down](lost-packet-shows-a-host-down.md)
@@ -1132,11 +1124,15 @@
 - [A torn audit line spoiled the next, and a stranger put terminal controls into `vplc events`](n27-torn-audit-line-and-controls.md)
 - [The status said `protected` of an empty standby](n84-protected-by-empty-standby.md)
 - [One stop of a lost controller is six events](one-hold-is-six-events.md)
+- [The page advises draining every healthy host](page-advises-draining-sound-hosts.md)
+- [The page says both that a machine may be moving and that its outputs are safe](page-calls-unknown-outputs-safe.md)
 - [The page's buttons acted late through a frozen host](page-change-waits-in-frozen-host.md)
 - [A demo of the example line has empty pictures](page-demo-without-pictures.md)
+- [Seven smaller faults of the page](page-has-small-faults.md)
 - [The page did not report a Stop that failed after its page was left](page-hides-a-failed-stop.md)
 - [The page showed a host that kept freezing as well](page-hides-a-freezing-host.md)
 - [The page hides repeated freezes](page-hides-repeated-freezes.md)
+- [Tags are slow and mislabelled at a period of 5 s](page-is-slow-at-long-periods.md)
 - [The page called a running controller stopped](page-keeps-a-stops-answer.md)
 - [A capture was shown with the live program's rungs](page-keeps-live-rungs.md)
 - [The page said that a host was not killed, and it died](page-kill-without-an-answer.md)
@@ -1146,6 +1142,7 @@
 - [The keyboard could not reach older captures](page-reorders-captures.md)
 - [The page said seven things that were not so](page-says-what-is-false.md)
 - [A short name of a host was too small to tap](page-short-host-names.md)
+- [A stop that could not make outputs safe looks like a success](page-shows-an-unsafe-stop-as-a-success.md)
 - [A confirmed press has no edge, since the pause before it was lost](press-has-no-edge-after-a-stop.md)
 - [Pulses of two tags in one command lose their order](pulses-of-one-command-lose-their-order.md)
 - [Removed controllers captures](removed-controllers-captures.md)
@@ -1157,6 +1154,7 @@
 - [A host that is slow to exit is started again after a shutdown](shutdown-is-undone-by-a-slow-exit.md)
 - [A silent name server held up the status and a stop](silent-name-server-holds-up-status.md)
 - [Slow task misses the trip bit](slow-task-misses-the-trip-bit.md)
+- [If one of two networks drops full packets, commands never change over](small-mtu-blinds-commands.md)
 - [One stale moment froze the time stamps](stale-moment-freezes-times.md)
 - [A Start is made after a later confirmed Stop](start-is-made-after-a-later-stop.md)
 - [The status called a running controller `starting`](starting-while-it-runs.md)
@@ -1180,6 +1178,7 @@
 - [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A controller was `lost` while its heir was about to take over](heir-passes-for-lost.md)
 - [A record that was held back made the outputs late](held-record-delays-the-outputs.md)
+- [A deposed primary records a trip that no coupler made](history-tells-of-a-trip-that-never-was.md)
 - [Host needs both cards to start](host-needs-both-cards-to-start.md)
 - [A host that has missed a move takes the tie-breaker away](host-that-missed-a-move-takes-the-vote.md)
 - [A controller says `lost`, and then goes on by itself](kb10-lost-goes-on-by-itself.md)
@@ -1188,6 +1187,7 @@
 - [A route that once led elsewhere ended the test of UDP port 2222](late-address-ends-the-knocks.md)
 - [A late scan gives a continuous task its whole slice](late-scan-waits-for-a-continuous-task.md)
 - [`verify` called a sound run broken beside a spare that does not record](learner-passes-for-unrecorded-standby.md)
+- [A line runs on while its only standby could not take over](line-runs-on-with-a-cut-off-standby.md)
 - [The status shows a coupler's lock only while the program runs](lock-is-hidden-while-stopped.md)
 - [A watchdog of over 65,535 periods was cut short](long-watchdog-cut-short.md)
 - [Lost records put the repeats of frames past the watchdog](lost-records-put-repeats-off.md)
@@ -1210,6 +1210,7 @@
 - [One port segment takes a hosts network](one-port-segment-takes-a-hosts-network.md)
 - [A lane took its own scan for trouble](own-scan-counts-as-lag.md)
 - [Two parted copies hold outputs on, take no stop and fill no free host](parted-copies-depose-each-other.md)
+- [A pause in reading lost latched pulses, and nothing told](pause-in-reading-loses-pulses-untold.md)
 - [A new program ran on zeros in place of a new coupler's inputs](program-runs-on-a-new-couplers-zeros.md)
 - [Protected with a mute primary](protected-with-a-mute-primary.md)
 - [Protected without a tie breaker](protected-without-a-tie-breaker.md)
@@ -1230,10 +1231,13 @@
 - [A standby that returned invented a met condition](returning-standby-meets-condition.md)
 - [A run outlives the rebuild of its controller](run-outlives-its-rebuild.md)
 - [A short silence was counted as a trip](short-silence-counted-as-a-trip.md)
+- [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
 - [Silent couplers block moves](silent-couplers-block-moves.md)
 - [The input of a silent coupler is shown as good](silent-input-is-held.md)
 - [`vplc simulate` crashed on one seed](simulator-crashes-on-a-posted-call.md)
 - [Slow card paces both networks](slow-card-paces-both-networks.md)
+- [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
+- [A primary whose port drops full packets wins against two sound standbys](small-mtu-stops-a-line.md)
 - [A stall just after the tie-breaker's death trips stock devices](stall-after-the-tie-breakers-death.md)
 - [A stall can refuse a sound start, setpoint, drain or reset](stall-refuses-sound-commands.md)
 - [A stall within a long watchdog steps a drive's target](stall-steps-a-target.md)
@@ -1248,6 +1252,7 @@
 - [A stop does not reach couplers while the program waits for a standby](stop-in-a-wait-for-a-standby.md)
 - [A controller that could never go on stayed `unknown`](stuck-copy-is-unknown-for-good.md)
 - [A takeover during a coupler's silence stops and unhomes its axis](takeover-in-a-silence-unhomes-an-axis.md)
+- [A takeover of slow controllers makes them stale](takeover-makes-slow-controllers-stale.md)
 - [A takeover stops an encoder's slave](takeover-stops-an-encoders-slave.md)
 - [In a short wait for a standby, timers stand still while their outputs stay on](timers-stand-while-outputs-are-held.md)
 - [One trip was counted in every halted scan](trip-counts-in-every-halted-scan.md)
