@@ -835,6 +835,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `two_disks_of_five_start_a_machine_unconfirmed.py` demands a start that is confirmed and runs, and no longer a confirmed write | Stricter for the start. The write now must not be confirmed: with five seats [a resume could lose it](one-missing-server.md#a-silent-host-and-an-old-disk), and docs/api.md says so |
 | `test_the_cache_lets_go_of_old_programs` demands a limit of 256 MB after 2,000 programs, and not fewer than six files after six deploys | It asks for less in a small cache. Plants and commands share that folder, so [no process knows that a program is of no use](bugs/cache-keeps-every-program.md) |
 | The two tests of a large controller's log in `test_seats_and_disks.py` are ordinary tests. Its program now fills the table, and the removed one must come back with its values | Stricter. A table of zeros would pass by itself |
+| `assert_needs_gcc` of `test_shipping.py` waits for the alarm of a deployed host, and no longer for its exit. The test of a renamed plant also demands that there is no such alarm | As strict. Such a host [now serves](bugs/one-program-keeps-a-host-off.md), and the alarm shows that it has not run the bad code |
 | `PlantCase.start` deletes the notes `cache/disk-of-*`, unless a test keeps them | A disk that a test puts back must still be one that nothing gives away, or the note would hide a fault in the rules for such disks |
 | The upgrade's cases and `tests/sim/level_test.cpp` go from 0.8 to 0.9. `NewDemands`, which needed a ring that only 0.7.0 takes, gave way to `OldField` | A plant now rolls only from 0.8.0 |
 | `test_a_change_that_came_by_git_is_no_news` edits a line further from the change, and `Merge.AChangeThatCameByGitMayHaveAnEditBesideIt` is gone | An edit beside such a line is now a conflict, on purpose. See [certain merges](certain-merges.md) |

@@ -76,7 +76,7 @@ void load_programs(const plant::Plant& plant, std::map<std::uint32_t, Place>& pl
   indexes.reserve(places.size());
   for (const auto& [id, place] : places) indexes.push_back(place.index);
   const std::vector<plant::Loaded> programs = allow_stand_ins
-                                                  ? plant::load_with_stand_ins(plant, indexes)
+                                                  ? plant::load_for_start(plant, indexes)
                                                   : plant::load_programs(plant, indexes);
   auto program = programs.begin();
   for (auto& [id, place] : places) place.loaded = *program++;

@@ -280,8 +280,9 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={5}
       write_settings(kEtcdCluster, text);
   }
 
-  /// A new plant's first member is set up first, and the later ones take its token.
-  [[nodiscard]] bool may_begin_alone() const { return !is_first_ || member_ == members_.data(); }
+  /// The first member is set up first, and the others take its token. Two that each drew one would
+  /// never make a cluster.
+  [[nodiscard]] bool may_begin_alone() const { return member_ == members_.data(); }
 
   void require_company() const {
     const auto answers = [&](const Member& each) {

@@ -3,8 +3,10 @@
 import json
 import shutil
 import signal
+import subprocess
 import urllib.request
 
+from known_bug import known_bug
 from plant_case import VPLC, own_network
 from release_case import AS_READ, HERE, WRITTEN, WithLine
 from two_releases import RELEASED, TwoReleases, with_release
@@ -150,6 +152,22 @@ class FromFiles(LineCase):
         self.assertEqual(self.status_of("line")["fault"], fault)
         self.run_vplc("resume", self.plant, "line")
         self.expect(starts=2)
+
+
+class NewerKeys(LineCase):
+    def prepare(self):
+        shutil.rmtree(self.folder / "keys", ignore_errors=True)
+        subprocess.run([VPLC, "check", self.plant], check=True, capture_output=True)
+
+    def test_an_empty_disk_that_starts_first_takes_the_level_of_the_plant(self):
+        self.end(*HOSTS)
+        shutil.rmtree(self.folder / "data" / "host1")
+        self.launch(VPLC, "host1")
+        self.wait_for(lambda: self.status()["hosts"]["host1"]["up"], "host1")
+        log = self.folder / "data" / "host1" / "retained.log"
+        self.wait_for(log.exists, "its log")
+        with known_bug("empty-host-guesses-the-level", "6 != 5"):
+            self.assertEqual(log.read_bytes()[len("vplc-log")], 5, "the format that 0.8.0 reads")
 
 
 class TwoHosts(TwoReleases):

@@ -89,9 +89,15 @@ std::vector<Loaded> load_with_stand_ins(const Plant& plant,
                                         const std::vector<std::uint32_t>& controllers) {
   std::size_t unbuilt = 0;
   std::vector<Loaded> loaded = load_apart(plant, controllers, unbuilt);
-  // A machine that has no code at all is of no use, and this throws the cause.
+  // This throws the cause.
   if (unbuilt == controllers.size()) return load_programs(plant, controllers);
   return loaded;
+}
+
+std::vector<Loaded> load_for_start(const Plant& plant,
+                                   const std::vector<std::uint32_t>& controllers) {
+  std::size_t unbuilt = 0;
+  return load_apart(plant, controllers, unbuilt);
 }
 
 std::optional<std::string> refusal_of(const Loaded& loaded) {

@@ -12,6 +12,10 @@ namespace vplc::plant {
 std::vector<Loaded> load_with_stand_ins(const Plant& plant,
                                         const std::vector<std::uint32_t>& controllers);
 
+/// The same, but with no such exception. A host must serve even then, or no deploy could mend it.
+std::vector<Loaded> load_for_start(const Plant& plant,
+                                   const std::vector<std::uint32_t>& controllers);
+
 /// Why this is a stand-in, or nothing if it is not.
 std::optional<std::string> refusal_of(const Loaded& loaded);
 

@@ -6,6 +6,7 @@ import re
 import shutil
 
 import revision_file
+from known_bug import known_bug
 from plant_case import own_network
 from two_folders import BLOCK, PROGRAM, TwoFoldersCase
 
@@ -96,6 +97,14 @@ class ConflictTest(BothBasedCase):
         self.deploy(self.anna, "--rollback")
         self.edit(self.ben / "cap.st", "Between", "Edited")
         self.deploy(self.ben)
+
+    def test_nor_does_it_refuse_an_edit_of_the_same_line(self):
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        self.deploy(self.anna, "--rollback")
+        self.edit(self.ben / "cap.st", "101", "60")
+        with known_bug("rolled-back-change-needs-keep", "would undo newer changes"):
+            self.deploy(self.ben)
 
     def test_a_line_that_may_have_come_by_git_does_not_outlive_its_rollback(self):
         self.edit(self.anna / "cap.st", "101", "50")

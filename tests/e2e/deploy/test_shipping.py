@@ -52,8 +52,14 @@ class FolderTest(WithoutCompiler):
         shutil.rmtree(self.folder / "data", ignore_errors=True)
         self.installed = ()
         (self.folder / "errors.log").unlink(missing_ok=True)
-        self.assertEqual(self.start_bare(name).wait(), 1)
-        self.assertIn("so it needs gcc", self.last_words())
+        host = self.start_bare(name)
+        if any(self.parcels()):
+            self.wait_for(lambda: "so it needs gcc" in str(self.status()["hosts"][name]), "why")
+            host.kill()
+            host.wait()
+        else:
+            self.assertEqual(host.wait(), 1)
+            self.assertIn("so it needs gcc", self.last_words())
 
     def test_the_code_stays_good_when_the_plant_gets_another_name(self) -> None:
         """One with no `name` has that of its folder."""
@@ -65,6 +71,7 @@ class FolderTest(WithoutCompiler):
         host = self.start_bare(name)
         self.wait_for(lambda: host.poll() or self.status()["hosts"][name]["up"], "its start")
         self.assertIsNone(host.poll())
+        self.assertNotIn("needs gcc", str(self.status()["hosts"][name]))
 
     def test_they_follow_deploys_and_only_the_code_of_two_revisions_is_kept(self) -> None:
         self.start_all()

@@ -68,6 +68,9 @@ class MembersTest(ThreeMachines):
         for name, server in self.servers.items():
             self.stop(name, "vplc-etcd", "KILL")
             server.sh("rm -r /var/lib/vplc-etcd/member /etc/vplc/etcd-cluster.env")
+        with self.subTest("a later member that hears no other begins no cluster of its own"):
+            self.assertIn("set a up first",
+                          self.servers["b"].sh(f"vplc setup {PLANT} b --new", (1,)).stderr)
         for name, server in self.servers.items():
             self.assertIn("Do not start", server.sh(f"vplc setup {PLANT} {name} --new").stdout)
         self.wait_for_members("abc")
