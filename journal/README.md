@@ -40,7 +40,7 @@ Each file here is one decision: the problem, every option that was tried with it
 | | A new stream of a link sends what has changed, and the receiver checks the result | [Links through changes](links-through-changes.md) |
 | | A transfer is judged by its progress | [Full packets](full-packets.md) |
 | | Hosts amend the seats of a controller whose host is gone | [Healing](healing.md) |
-| Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [the cyclic path](cyclic-path.md), [a plant of them](stock-plant.md), [its storm](stock-storm.md), [two standbys](two-standbys-for-devices.md), [a death's gap](adapters-gap.md), [a deaf primary](deaf-primary.md), [standbys that hear](overheard-inputs.md), [what has no fix](devices-without-a-fix.md) |
+| Stock devices | The primary drives them under a lease | [The lease](lease.md), [EtherNet/IP](ethernet-ip.md), [the cyclic path](cyclic-path.md), [a plant of them](stock-plant.md), [its storm](stock-storm.md), [two standbys](two-standbys-for-devices.md), [a death's gap](adapters-gap.md), [a deaf primary](deaf-primary.md), [tests of the way](tests-of-the-way.md), [standbys that hear](overheard-inputs.md), [what has no fix](devices-without-a-fix.md) |
 | | "In service", "fresh" and "safe" each need a round trip | [Round trips](round-trips.md) |
 | | A stop owes safe values until the device has them | [Safe values](safe-values-are-owed.md) |
 | | A successor carries a PROFINET connection on under its MAC address | [PROFINET](profinet.md), [its simulated stations and GSDML](profinet-tools.md) |

@@ -11,7 +11,7 @@ Nothing tells "only I am deaf" from "it has stopped sending": unicast inputs go 
 | Hand over at the first silence | Every stall of an adapter would move its controller |
 | **Hand over as late as still saves the adapter,** if the standby takes a TCP connection | Chosen. With a moving address a handover costs nothing, and is itself the test |
 
-The old primary would pass its proof of 100 connections within seconds, take the controller back, and be deaf again. So it withholds the proof for 8 s, and four times as long after each return in which it heard nothing.
+The old primary would pass its proof of 100 connections within seconds, take the controller back, and be deaf again. So it stays away for 8 s, and four times as long after each return in which it heard nothing.
 It still counts as reaching the adapter. Otherwise an adapter that is mute for everyone would leave a controller with no standby. The price is that `protected` may rest on a deaf standby, where neither knocks nor multicast show that.
 A model tester paused an adapter, which moved the controller, and then made the successor deaf. That would not hand back to a suspect, and the adapter tripped. So a suspect is now tried too while the adapter is still in service.
 An adapter that gets no outputs falls silent too. Each move then lost the finding that it had starved, so it was never kept out. The silence of an unproven connection now moves nothing.

@@ -39,4 +39,4 @@ Only Linux's TCP has been tried at the device's end. One that ignores keepalives
 
 ## What is left
 
-A lossy cable at the devices' end makes the controller change hosts, about 20 times in 180 s at 1%, since the hosts take a lost answer for their own fault. That cost no trip, but may well be a cause of those at 5%, which were not traced.
+A lossy cable at the devices' end makes the controller change hosts, about 20 times in 180 s at 1%, since the hosts take a lost answer for their own fault. That was [mended later](bugs/lossy-devices-move-the-controller.md). It cost no trip, but may well be a cause of those at 5%, which were not traced.

@@ -115,4 +115,4 @@ In all these runs an overflow could hide from a thread that it was behind. The s
 - A TCP port that is closed to a single adapter is found later: after about 2 s for each device of the thread, where it was 8 s.
 - A host can send an adapter one packet after its lease, which the adapter must drop if a newer one has come. Takeovers relied on that already.
 - After a death, a controller with stock devices has one standby until the host is back, since its fourth seat stays the tie-breaker. In these drills that was 5 s, where 0.8.0 had its single standby back in 0.3 s.
-- The pause for short connections has no test. With threads squeezed onto three CPUs for 3 s, the storm ended about 2 s sooner with it in one pair of runs, and at the same time in another.
+- The gain of [the pause for short connections](bugs/short-connections-are-reopened-at-once.md) is not shown. With threads squeezed onto three CPUs for 3 s, the storm ended about 2 s sooner with it in one pair of runs, and at the same time in another.

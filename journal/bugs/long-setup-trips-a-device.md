@@ -1,9 +1,9 @@
 # A change of primary trips a device with a long `setup`
 
 - **Ids.** devices 17
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a model tester of stock Modbus devices.
 - **How it showed.** A device with 30 `setup` registers tripped in each drain. A slow device did too, which no longer showed once the other fixes were in.
 - **Cause.** The successor must write all of `setup` and finish an exchange in what is left of `watchdog`.
-- **Fix.** None yet. It cannot skip `setup`, since some devices want it on each connection.
-- **Test.** `LongSetup.test_a_drain_trips_nothing`.
+- **Fix.** A new connection still begins with all of `setup`, since some devices want that first. Once only a third of `watchdog` is left, exchanges go between its requests. If the device refuses one, the rest of `setup` comes first, as before. That is never done after a failure, which may have been a reboot. The outputs can thus hold for two thirds of `watchdog`, where they used to trip.
+- **Tests.** `ModbusDriver.InterruptsASetupOnlyToSaveADeviceThatIsInService`, and `tests/e2e/devices/test_long_setup.py`.

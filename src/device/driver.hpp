@@ -58,6 +58,8 @@ class Driver {
   [[nodiscard]] virtual bool owes_safe_values(Instant /*now*/) const { return false; }
   /// Since when the device has owed it a word, or kNever.
   [[nodiscard]] virtual Instant silent_since() const = 0;
+  /// About how long its last answers took.
+  [[nodiscard]] virtual Duration usual_silence() const { return {}; }
   /// For a device that sends its inputs unasked: since when an open connection has had none.
   [[nodiscard]] virtual Instant unheard_since() const { return kNever; }
   /// How many answers were malformed, late or another's.

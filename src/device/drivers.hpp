@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/io_map.hpp"
@@ -34,6 +35,13 @@ class Drivers {
 
   /// How many the thread drives, or stands by for.
   std::size_t devices = 0;
+  /// When any controller last pinged a device by way of one card, and last missed an answer.
+  struct Card {
+    Instant pinged_at;
+    Instant doubted_at;
+  };
+  /// By this machine's address.
+  std::map<std::uint32_t, Card> cards;
 
  private:
   struct Shared;

@@ -489,7 +489,7 @@ void Seat::on(const wire::Kept& kept, Instant /*arrived*/) {
 
 void Seat::on(const wire::Paths& paths, Instant arrived) {
   if (!devices_) return;
-  devices_->paths.on(paths);
+  devices_->paths.on(paths, copy_ != nullptr);
   if (auto* primary = std::get_if<Primary>(&role_)) take(primary->on_paths(arrived));
 }
 

@@ -16,7 +16,9 @@ struct Paths {
   CouplerSet devices = 0;
   /// Of a question: the seats that may lose packets, the primary's too if a device is silent. Each
   /// stays so until it has reached the devices `to_prove` many times in a row.
+  /// Of an answer: the sender, if it has lately left the controller because it heard no inputs.
   std::uint64_t suspects = 0;
+  /// Of an answer: the question's devices, if the sender loses a packet to any now and then.
   CouplerSet to_prove = 0;
   /// Of a question, as in replica::PortOrders. The second needs the first.
   bool knocks = false;

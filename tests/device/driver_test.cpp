@@ -141,6 +141,33 @@ TEST_F(ModbusDriver, ARefusedSetupCountsOnlyIfTheRegisterDiffers) {
   EXPECT_THAT(registers(), ElementsAre(200, 7, 0, 0));
 }
 
+TEST_F(ModbusDriver, InterruptsASetupOnlyToSaveADeviceThatIsInService) {
+  constexpr int kSet = 6;
+  constexpr int kWrite = 16;
+  device_.writes = {{ModbusTable::holding_registers, 0, 1}};
+  device_.register_function = kWrite;
+  device_.setup = {{1, 1}, {2, 2}, {3, 3}};
+  const auto requests = [&](Duration time_left, bool wants_setup_first) {
+    std::vector<int> seen;
+    refuses_ = [&](int /*function*/, int address) {
+      seen.push_back(address == 0 ? kWrite : kSet);
+      return address == 0 && wants_setup_first && std::ranges::count(seen, kSet) < 3;
+    };
+    serving([&](Bench& bench) {
+      Unit& unit = bench.unit(device_, {0, 0});
+      unit.driver->order({Writing::outputs, {1, 0}, os::now() + time_left, kLong, 1, kLong});
+      bench.run_until([&] { return unit.failures > 0 || !unit.readings.empty(); });
+      EXPECT_EQ(unit.failures, 0);
+    });
+    return seen;
+  };
+  EXPECT_THAT(requests(kLong, false), ElementsAre(kSet, kSet, kSet, kWrite));
+  EXPECT_THAT(requests(kLong / 4, false), testing::Truly([](const std::vector<int>& seen) {
+                return seen.at(0) == kSet && seen.at(1) == kWrite;
+              }));
+  EXPECT_THAT(requests(kLong / 4, true), ElementsAre(kSet, kWrite, kSet, kSet, kWrite));
+}
+
 TEST_F(ModbusDriver, SendsNoMoreOutputsOnceItIsToWriteSafeValues) {
   device_.writes = {{ModbusTable::holding_registers, 0, 3}};
   device_.register_function = 6;

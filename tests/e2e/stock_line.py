@@ -215,6 +215,15 @@ class StockLine(PlantCase):
             goal = self.count(device) + count
             self.wait_for(lambda: self.count(device) >= goal, f"scans at {device}")
 
+    def drain_the_motors_writer(self):
+        self.reset_motor()
+        primary = self.primary_of("line")
+        # A device that comes up amid a test of the ways costs protection, and so a drain, for 2 s.
+        self.wait_for(lambda: self.run_vplc("drain", self.plant, primary, statuses=(0, 1))
+                      and self.primary_of("line") != primary, "the drain")
+        self.wait_for(lambda: self.logs["motor"]()[-1]["writer"][-1] != primary[-1],
+                      "another writer")
+
     def reset_motor(self):
         self.wait_for(lambda: self.run_vplc("reset", self.plant, "line", "motor",
                                             statuses=(0, 1)).returncode == 0, "the reset")

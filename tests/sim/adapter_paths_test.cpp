@@ -1,6 +1,4 @@
 // The tests of the paths to a controller's many adapters.
-#include <gtest/gtest-spi.h>
-
 #include "stock_line.hpp"
 
 namespace vplc::sim::stock {
@@ -82,17 +80,6 @@ TEST(AdapterPaths, ThoseThatAreSwitchedOffHideNoCutFromThePrimary) {
   }
 }
 
-/// How often the controller has moved in that time.
-int moves_during(Line& line, Duration time) {
-  int moves = 0;
-  for (const Duration end = line.world.now() + time; line.world.now() < end;) {
-    const std::optional<std::uint32_t> before = line.world.primary(0);
-    const auto has_moved = [&] { return line.world.primary(0) && line.world.primary(0) != before; };
-    moves += line.world.run_until(has_moved, end - line.world.now()) ? 1 : 0;
-  }
-  return moves;
-}
-
 TEST(AdapterPaths, APrimaryThatAloneHearsNoInputsHandsOverBeforeAnyTrips) {
   for (std::uint32_t seed = 1; seed <= kAdapters; ++seed) {
     Line line = line_of_adapters(seed, kMovingAddress);
@@ -140,13 +127,49 @@ TEST(AdapterPaths, ASuccessorThatGoesDeafHandsBackBeforeAnyTrips) {
   }
 }
 
-// two-deaf-hosts-keep-a-controller.md
-TEST(KnownBugAdapterPaths, WithTwoDeafHostsTheThirdGetsTheController) {
+TEST(AdapterPaths, WithTwoDeafHostsTheThirdGetsTheController) {
   Line line = line_of_adapters(1, kMovingAddress);
   line.device(kValve).unheard_by = bit(0) | bit(1);
   line.world.run_for(5s);
-  const bool serves = line.is_on(kValve);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+  EXPECT_TRUE(line.is_on(kValve));
+  EXPECT_EQ(line.primary(), 2);
+}
+
+TEST(AdapterPaths, ADrainEndsSoonAfterAnAdapterHasPausedForAllHosts) {
+  Line line = line_of_adapters(1, kMovingAddress, true);
+  for (int pauses = 0; pauses < 12; ++pauses) {
+    line.device(kAdapters - 1).unheard_by = kAllHosts;
+    line.world.run_for(300ms);
+    line.device(kAdapters - 1).unheard_by = 0;
+    line.world.run_for(1s);
+  }
+  // A cut makes each of the others a suspect.
+  const std::uint32_t drained = line.primary();
+  line.cut_from_devices(kAllHosts & ~bit(drained));
+  line.world.run_for(10s);
+  line.cut_from_devices(0);
+  line.world.host(drained).set_presence(replica::Presence::draining);
+  EXPECT_TRUE(line.world.run_until(
+      [&] { return line.world.primary(0).value_or(drained) != drained; }, 10s));
+}
+
+TEST(AdapterPaths, ThreadsThatStallInTurnTripNothing) {
+  for (std::uint32_t seed = 1; seed <= 8; ++seed) {
+    Line line = line_of_adapters(seed, kMovingAddress);
+    for (int stalls = 0; stalls < 3; ++stalls) {
+      line.device(0).stalled_at = bit(line.primary());
+      line.world.run_for(15 * kPeriod);
+      line.device(0).stalled_at = 0;
+      line.world.run_for(10 * kPeriod);
+    }
+    EXPECT_LE(line.longest_gap(), 5) << "seed " << seed;
+  }
+}
+
+TEST(AdapterPaths, AThreadThatIsAlwaysLateKeepsItsController) {
+  Line line = line_of_adapters(1, kMovingAddress);
+  line.device(0).orders_late_by = kPeriod * 9 / 10;
+  EXPECT_EQ(moves_during(line, 5s), 0);
 }
 
 TEST(AdapterPaths, AnAdapterThatNoHostHearsMovesTheControllerRarely) {

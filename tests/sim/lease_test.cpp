@@ -132,6 +132,20 @@ TEST(Lease, AHostThatLosesFewPacketsSeldomStopsTheLine) {
   EXPECT_LE(stops_at_loss(0, 0.05, 3s), 2);
 }
 
+TEST(Lease, ALossyCableAtTheDevicesLeavesTheControllerWhereItIs) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Line line(seed);
+    for (const std::size_t number : {kMotor, kValve}) {
+      line.device(number).lossy_from = kAllHosts;
+      line.device(number).loss = 0.02;
+      line.device(number).dice = Random(2 * seed + number);
+    }
+    // The hosts find out that all of them lose packets.
+    line.world.run_for(20s);
+    EXPECT_LE(moves_during(line, 60s), 1) << "seed " << seed;
+  }
+}
+
 TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {
   Line line;
   line.cut_from_devices(bit(1));

@@ -201,4 +201,15 @@ class Line {
   Duration since_{};
 };
 
+/// How often the controller has moved in that time.
+inline int moves_during(Line& line, Duration time) {
+  int moves = 0;
+  for (const Duration end = line.world.now() + time; line.world.now() < end;) {
+    const std::optional<std::uint32_t> before = line.world.primary(0);
+    const auto has_moved = [&] { return line.world.primary(0) && line.world.primary(0) != before; };
+    moves += line.world.run_until(has_moved, end - line.world.now()) ? 1 : 0;
+  }
+  return moves;
+}
+
 }  // namespace vplc::sim::stock

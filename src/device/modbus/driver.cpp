@@ -30,6 +30,8 @@ constexpr int kHandshakesPerWatchdog = 24;
 constexpr int kPollsPerWatchdog = 4;
 /// A look that is ignored must leave time for a new connection and an exchange.
 constexpr int kLooksPerWatchdog = 6;
+/// The usual time of an answer is a running mean of about so many.
+constexpr int kAnswersOfMean = 16;
 
 }  // namespace
 
@@ -97,6 +99,7 @@ Instant Driver::next_job_at() const {
   if (is_last_job_) return paused_until_;
   if (is_leaving_ || rivals_.is_urgent()) return Instant::min();
   if (!sets_up() && !device_.setup.empty() && orders_.lease_length != Duration()) return kNever;
+  if (rest_of_setup_) return Instant::min();
   // After a failure, nothing delays the first attempt at `safe`.
   if (recovery_.is_due && orders_.writing == Writing::safe)
     return recovery_.quiet == Duration() ? Instant::min() : paused_until_;
@@ -160,28 +163,43 @@ void Driver::begin_job(Instant now) {
     has_left_ = true;
   } else if (is_leaving_ || (recovery_.is_due && orders_.writing == Writing::safe)) {
     debt_.review(now);
+    rest_of_setup_.reset();
     // The last attempt leaves nothing out.
     job_.emplace<SafeAttempt>(
         device_, safe_, is_leaving_ ? std::nullopt : std::optional(recovery_.probe), is_set_up_);
   } else if (sets_up() && !is_set_up_ && !device_.setup.empty()) {
-    job_.emplace<Setup>(device_);
+    job_ = std::exchange(rest_of_setup_, std::nullopt).value_or(Setup(device_));
   } else if (rivals_.is_due(now)) {
     job_ = rivals_.look(device_);
     if (!rivals_.has_had_an_answer()) look_ends_at_ = now + orders_.watchdog / kLooksPerWatchdog;
   } else {
-    Exchange& exchange = job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
-    if (now >= lease_) {
-      exchange.skip_writes();
-    } else if (orders_.writing == Writing::outputs && orders_.outputs != safe_) {
-      debt_.incur(now);
-    }
-    const Duration poll = orders_.poll != Duration() ? orders_.poll : device_.poll;
-    exchange_at_ =
-        now + (orders_.watchdog < watchdog_ ? std::min(poll, orders_.watchdog / kPollsPerWatchdog)
-                                            : poll);
+    begin_exchange(now);
   }
   if (user_) user_->set_patience(orders_.watchdog / kWaitsPerWatchdog);
   go_on(now);
+}
+
+void Driver::begin_exchange(Instant now) {
+  Exchange& exchange = job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
+  if (now >= lease_) {
+    exchange.skip_writes();
+  } else if (orders_.writing == Writing::outputs && orders_.outputs != safe_) {
+    debt_.incur(now);
+  }
+  const Duration poll = orders_.poll != Duration() ? orders_.poll : device_.poll;
+  exchange_at_ =
+      now +
+      (orders_.watchdog < watchdog_ ? std::min(poll, orders_.watchdog / kPollsPerWatchdog) : poll);
+}
+
+bool Driver::interrupts_setup(Instant now) const {
+  if (interruptions_ == Interruptions::barred || orders_.lease_length == Duration() || !sets_up() ||
+      now < exchange_at_ || now >= orders_.until) {
+    return false;
+  }
+  // A device may want all of its setup first, so the first comes as late as still saves it.
+  return interruptions_ == Interruptions::begun ||
+         now + orders_.watchdog / kQuickExchangesPerWatchdog >= orders_.until;
 }
 
 void Driver::go_on(Instant now) {
@@ -215,6 +233,10 @@ void Driver::ask(Request request, Instant until, Instant now) {
 }
 
 void Driver::take(const Outcome& outcome, Instant now) {
+  if (!outcome.answer.empty() && silent_since_ != kNever) {
+    const Duration took = std::min(now - silent_since_, orders_.lease_length);
+    usual_silence_ += (took - usual_silence_) / kAnswersOfMean;
+  }
   if (!outcome.answer.empty() || outcome.kind == Outcome::unsent || outcome.kind == Outcome::lost)
     silent_since_ = kNever;
   if (outcome.was_answered()) debt_.note_answer(now);
@@ -222,6 +244,15 @@ void Driver::take(const Outcome& outcome, Instant now) {
   if (outcome.has_failed() && !outcome.was_answered()) disconnect();
   if (auto* setup = std::get_if<Setup>(&job_)) {
     setup->take(outcome);
+    if (!setup->is_over() && interrupts_setup(now)) {
+      interruptions_ = Interruptions::begun;
+      rest_of_setup_ = *setup;
+      begin_exchange(now);
+    }
+  } else if (rest_of_setup_ && outcome.kind == Outcome::refused) {
+    interruptions_ = Interruptions::barred;
+    job_.emplace<std::monostate>();
+    hurry();
   } else if (auto* attempt = std::get_if<SafeAttempt>(&job_)) {
     // The connection of one that leaves may have broken long before, so a new one gets a try.
     if (outcome.has_failed() && !recovery_.is_due) return fail(outcome, now);
@@ -242,6 +273,7 @@ void Driver::take(const Outcome& outcome, Instant now) {
 void Driver::disconnect() {
   user_.reset();
   is_set_up_ = false;
+  rest_of_setup_.reset();
 }
 
 void Driver::fail(const Outcome& outcome, Instant now) {
@@ -253,6 +285,7 @@ void Driver::fail(const Outcome& outcome, Instant now) {
   rivals_.forget();
   look_ends_at_ = kNever;
   if (outcome.was_reset()) return;
+  interruptions_ = Interruptions::barred;
   quick_exchanges_ = 0;
   is_in_service_ = false;
   recovery_ = {.is_due = true, .cause = outcome.cause, .was_only_late = is_late};
@@ -266,6 +299,7 @@ void Driver::fail(const Outcome& outcome, Instant now) {
 
 void Driver::finish(const Setup& setup, Instant now) {
   is_set_up_ = true;
+  interruptions_ = Interruptions::allowed;
   if (setup.failure().has_failed()) fail(setup.failure(), now);
 }
 
@@ -293,7 +327,7 @@ void Driver::finish(Exchange& exchange, Instant now) {
   const bool has_lapsed = now >= std::exchange(stale_at_, reading.began + orders_.watchdog);
   if (has_lapsed) quick_exchanges_ = 0;
   quick_exchanges_ = is_quick ? std::min(quick_exchanges_ + 1, kQuickExchangesToReturn) : 0;
-  reading.steady = quick_exchanges_ == kQuickExchangesToReturn;
+  reading.steady = quick_exchanges_ == kQuickExchangesToReturn && !rest_of_setup_;
   const bool was_in_service = is_in_service_;
   is_in_service_ = reading.steady || (was_in_service && !has_lapsed);
   listener_.on_reading(reading);

@@ -29,6 +29,7 @@ class Driver final : public device::Driver {
   [[nodiscard]] bool has_left() const override { return has_left_; }
   [[nodiscard]] bool owes_safe_values(Instant now) const override { return debt_.is_open(now); }
   [[nodiscard]] Instant silent_since() const override { return silent_since_; }
+  [[nodiscard]] Duration usual_silence() const override { return usual_silence_; }
   [[nodiscard]] std::uint64_t dropped() const override { return dropped_; }
 
  private:
@@ -59,7 +60,11 @@ class Driver final : public device::Driver {
   [[nodiscard]] Duration timeout() const;
   /// For Line::User::reconnect_after.
   [[nodiscard]] Duration time_to_reconnect() const;
+  /// Whether an exchange must come between two requests of the setup. Each new connection gets the
+  /// setup, and a long one would outlast the `watchdog` of a device that has had it before.
+  [[nodiscard]] bool interrupts_setup(Instant now) const;
   void begin_job(Instant now);
+  void begin_exchange(Instant now);
   /// Begins the job's next request, or ends the job.
   void go_on(Instant now);
   void ask(Request request, Instant until, Instant now);
@@ -84,6 +89,10 @@ class Driver final : public device::Driver {
 
   std::unique_ptr<Line::User> user_;
   bool is_set_up_ = false;
+  /// The rest of the setup, while an exchange interrupts it.
+  std::optional<Setup> rest_of_setup_;
+  /// Not after a failure, which may have been a reboot, nor once the device has refused that.
+  enum class Interruptions : std::uint8_t { allowed, begun, barred } interruptions_{};
   /// While there is one, `request_` is under way.
   std::variant<std::monostate, Setup, Exchange, SafeAttempt, Rivals::Look> job_;
   Request request_;
@@ -96,6 +105,7 @@ class Driver final : public device::Driver {
   Instant stale_at_ = Instant::min();
   bool is_in_service_ = false;
   Instant silent_since_ = kNever;
+  Duration usual_silence_{};
   /// The silence that began then is no reboot.
   Instant excused_ = kNever;
   std::uint64_t dropped_ = 0;

@@ -143,12 +143,8 @@ std::optional<Alarm> read_alarm(const Envelope& frame, const AlarmPath& path) {
   const U16 next = heard == kNoneYet ? heard + 1 : (heard + 1) & 0x7FFF;
   const Bytes answer =
       block(blocks[0].type | kAnswer, joined(alarm_type, api, slot, subslot, specifier, U32{0}));
-  return Alarm{kind,
-               is_urgent,
-               std::move(text),
-               frame_of(path, is_urgent, kReceipt, heard, number),
-               frame_of(path, is_urgent, kData, next, number, answer),
-               next};
+  return Alarm{kind, is_urgent, std::move(text),
+               frame_of(path, is_urgent, kData, next, number, answer), next};
 }
 
 Bytes abort_frame(const AlarmPath& path) {

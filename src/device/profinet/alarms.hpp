@@ -31,9 +31,9 @@ struct Alarm {
   Kind kind = Kind::other;
   bool is_urgent = false;
   std::string text;
-  /// The frames that answer it, and the number of the second. An alarm says which answer the
+  /// The frame that answers it, and its number. That frame is the alarm's only receipt, so the
+  /// station repeats the alarm until some primary's answer has come. An alarm says which answer the
   /// station has last had, so a successor needs to know nothing of earlier ones.
-  Bytes receipt;
   Bytes answer;
   U16 number = 0;
 };

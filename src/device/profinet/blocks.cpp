@@ -27,6 +27,7 @@ constexpr U16 kAnswer = 0x8000;
 constexpr U16 kInputs = 1;
 constexpr U16 kOutputs = 2;
 constexpr U16 kAllDiagnoses = 0xF80C;
+constexpr U16 kConnectionTrigger = 0xFBFF;
 
 Bytes relation_block(const ProfinetStation& station, const Offer& offer) {
   /// Active, and with its parameters from the controller.
@@ -96,6 +97,12 @@ Bytes alarms_block(const ProfinetStation& station, const Offer& offer) {
 
 Bytes control_block(U16 type, const Offer& offer, U16 command) {
   return block(type, joined(U16{0}, offer.id, offer.session, U16{0}, command, U16{0}));
+}
+
+Bytes read_block(U16 number, const Uuid& connection, U16 index) {
+  constexpr U32 kHeaderBytes = 64;
+  return block(kRead, joined(number, connection, U32{0}, U16{0}, U16{0}, U16{0}, index,
+                             kMostAnswerBytes - kHeaderBytes, Bytes(24)));
 }
 
 /// Empty for one that will do, as a substitute does.
@@ -173,6 +180,8 @@ std::optional<Grant> read_grant(ByteView blocks, const Offer& offer) {
     const U16 kind = reader.u16();
     if (type == (kRelation | kAnswer)) {
       is_ours = std::ranges::equal(reader.take(sizeof(Uuid)), offer.id);
+      reader.u16();
+      grant.station = reader.mac();
     } else if (type == (kStream | kAnswer) && kind == kOutputs) {
       reader.u16();
       grant.output_id = reader.u16();
@@ -227,9 +236,11 @@ Bytes ready_answer(const Offer& offer) {
 }
 
 Bytes diagnoses_request() {
-  constexpr U32 kHeaderBytes = 64;
-  return block(kRead, joined(U16{0}, Uuid(), U32{0}, U16{0}, U16{0}, U16{0}, kAllDiagnoses,
-                             kMostAnswerBytes - kHeaderBytes, Bytes(24)));
+  return read_block(0, Uuid(), kAllDiagnoses);
+}
+
+Bytes reminder_request(const Offer& offer, U16 number) {
+  return read_block(number, offer.id, kConnectionTrigger);
 }
 
 bool faults_start_up(U32 status) {

@@ -20,6 +20,8 @@ struct Offer {
 
 /// What the station chooses.
 struct Grant {
+  /// The MAC address of the station that has answered.
+  std::uint64_t station = 0;
   U16 output_id = 0;
   U16 alarm_end = 0;
   /// As `difference_in`.
@@ -53,6 +55,8 @@ bool says_ready(ByteView blocks, const Offer& offer);
 Bytes ready_answer(const Offer& offer);
 /// For all of a station's diagnoses. It needs no connection.
 Bytes diagnoses_request();
+/// Reads the record that only restarts the station's time limit for a start-up.
+Bytes reminder_request(const Offer& offer, U16 number);
 
 /// The station may take the other kind of start-up.
 bool faults_start_up(U32 status);

@@ -15,6 +15,8 @@ class Caller {
 
   /// The next step sends it.
   void call(Operation operation, const Bytes& blocks);
+  /// It no longer awaits the answer to its call.
+  void give_up() { call_.reset(); }
   [[nodiscard]] bool is_calling() const { return call_.has_value(); }
   /// From the first try of the last call that was answered, to that answer.
   [[nodiscard]] Duration last_trip() const { return last_trip_; }

@@ -104,7 +104,7 @@ void Driver::work(device::Waits& waits, Instant now) {
     search_.reset();
     silent_since_ = kNever;
     user_->listen_to(mac_ = *found);
-    start_up_.emplace(station_, ip_, coupler_, is_legacy_);
+    start_up_.emplace(station_, ip_, mac_, coupler_, is_legacy_);
   } else if (!link_ && !start_up_ && now >= paused_until_) {
     if (inherited_.station != 0) {
       inherit(now);
@@ -139,7 +139,10 @@ void Driver::inherit(Instant now) {
 
 void Driver::follow_start_up(device::Waits& waits, Instant now) {
   try {
-    if (start_up_->step(waits, lease_, now) && link_) link_->lag.limit(start_up_->last_trip());
+    if (start_up_->step(waits, lease_, now) && link_) {
+      link_->lag.limit(start_up_->last_trip());
+      link_->fails_at = now + kPatienceForFirstInputs;
+    }
   } catch (const std::runtime_error&) {
     take_grant(now);  // So that the failure ends it.
     throw;
@@ -168,7 +171,7 @@ void Driver::take_grant(Instant now) {
     counter_step /= 2;
   link_up({.input_id = start_up_->offer().input_id,
            .output_id = grant->output_id,
-           .station = mac_,
+           .station = grant->station,
            .counter_step = counter_step,
            .alarm_end = grant->alarm_end},
           kPatienceForFirstInputs, start_up_->last_trip(), now);

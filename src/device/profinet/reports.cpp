@@ -45,7 +45,6 @@ void Reports::await(device::Waits& waits) const {
 bool Reports::step(device::Waits& waits, const Port& port, Instant lease, Instant now) {
   for (Owed& owed : owed_) {
     if (now < owed.send_at) continue;
-    if (owed.tries == 0) port.send(owed.alarm.receipt, lease);
     port.send(owed.alarm.answer, lease);
     owed.send_at = ++owed.tries < kMostAnswers ? now + kBetweenAnswers : kNever;
   }

@@ -13,7 +13,7 @@ using Uuid = std::array<U8, 16>;
 /// By which a station or a controller is called.
 Uuid object_of(U16 vendor_id, U16 device_id, U16 instance);
 
-enum class Operation : U8 { connect = 0, write = 3, control = 4, read_implicit = 5 };
+enum class Operation : U8 { connect = 0, read = 2, write = 3, control = 4, read_implicit = 5 };
 
 /// An answer's blocks are at most so long.
 inline constexpr U32 kMostAnswerBytes = 4096;

@@ -22,6 +22,11 @@ constexpr int kMostTries = 3;
 
 }  // namespace
 
+std::runtime_error address_in_use(std::uint32_t ip, std::uint64_t holder) {
+  return std::runtime_error(fmt::format("its address {} is in use by another machine, {}",
+                                        format_ip(ip), format_mac(holder)));
+}
+
 Search::Search(const ProfinetStation& station, std::uint32_t ip, Port::User& user,
                std::string interface, std::uint64_t known)
     : station_(station), ip_(ip), user_(user), interface_(std::move(interface)), known_(known) {}
@@ -69,8 +74,7 @@ bool Search::is_address_free(std::uint64_t station, Instant now) {
   }
   const std::uint64_t holder = entry.holder().value_or(station);
   if (holder == station) return true;
-  throw std::runtime_error(fmt::format("its address {} is in use by another machine, {}",
-                                       format_ip(ip_), format_mac(holder)));
+  throw address_in_use(ip_, holder);
 }
 
 std::optional<std::uint64_t> Search::step(Instant lease, Instant now) {
@@ -91,9 +95,9 @@ std::optional<std::uint64_t> Search::step(Instant lease, Instant now) {
   const bool has_address =
       found_->ip == ip_ && ((device::own_ip_towards(ip_) ^ ip_) & found_->mask) == 0;
   if (has_address || refusal_ == "") {
-    // The kernel may know the station that this one replaces, or that nobody has answered.
-    if (is_setting_ || (known_ != 0 && known_ != found_->mac))
-      std::ignore = ArpEntry(ip_, interface_).forget();
+    // The kernel may know another station by this address, or that nobody has answered.
+    const ArpEntry entry(ip_, interface_);
+    if (is_setting_ || entry.holder() != found_->mac) std::ignore = entry.forget();
     return found_->mac;
   }
   if (!is_setting_ && found_->ip != ip_ && !is_address_free(found_->mac, now)) return std::nullopt;

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <stdexcept>
+
 #include "base/profinet_station.hpp"
 #include "device/profinet/dcp.hpp"
 #include "device/profinet/port.hpp"
 
 namespace vplc::profinet {
+
+/// The obstacle that the machine with that MAC address has a station's `ip`.
+std::runtime_error address_in_use(std::uint32_t ip, std::uint64_t holder);
 
 /// Finds the one station that has a name, checks what it is, and gives it its address.
 class Search {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/io_map.hpp"
+#include "device/profinet/search.hpp"
 
 namespace vplc::profinet {
 namespace {
@@ -12,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kUsualReadiness = 3s;
 /// The standard allows a station so long.
 constexpr Duration kLongestReadiness = 300s;
+/// A station ends a start-up in which no call comes for 10 s.
+constexpr Duration kBetweenReminders = 3s;
 
 void refuse_any(const std::string& difference) {
   if (!difference.empty())
@@ -20,9 +23,9 @@ void refuse_any(const std::string& difference) {
 
 }  // namespace
 
-StartUp::StartUp(const ProfinetStation& station, std::uint32_t ip, std::size_t coupler,
-                 bool is_legacy)
-    : station_(station), coupler_(coupler), caller_(station, ip) {
+StartUp::StartUp(const ProfinetStation& station, std::uint32_t ip, std::uint64_t mac,
+                 std::size_t coupler, bool is_legacy)
+    : station_(station), ip_(ip), mac_(mac), coupler_(coupler), caller_(station, ip) {
   for (const ProfinetSubmodule& each : station.submodules) {
     for (const ProfinetRecord& record : each.records) records_.emplace_back(&each, &record);
   }
@@ -41,6 +44,7 @@ void StartUp::connect(bool is_legacy) {
 
 void StartUp::await(device::Waits& waits) const {
   caller_.await(waits);
+  waits.until(remind_at_);
 }
 
 bool StartUp::is_overdue(Instant now) const {
@@ -49,13 +53,18 @@ bool StartUp::is_overdue(Instant now) const {
 
 bool StartUp::step(device::Waits& waits, Instant lease, Instant now) {
   const std::optional<Answer> answer = caller_.step(waits, lease, now);
-  if (answer) take(*answer, now);
+  if (answer && ended_at_ == kNever) take(*answer, now);
   if (ended_at_ == kNever) return answer.has_value();
   if (const std::optional<std::string>& difference = caller_.readiness()) {
     refuse_any(*difference);
     is_ready_ = true;
+    caller_.give_up();
   } else if (now >= ended_at_ + kLongestReadiness) {
     throw std::runtime_error("it has not said that it is ready");
+  } else if (now >= remind_at_) {
+    // Its answer does not matter, and need not come.
+    remind_at_ = now + kBetweenReminders;
+    caller_.call(Operation::read, reminder_request(offer_, calls_++));
   }
   return answer.has_value();
 }
@@ -67,6 +76,7 @@ void StartUp::take_grant(const Answer& answer) {
     throw std::runtime_error("it refuses the connection: " + explain_refusal(answer.status));
   grant_ = read_grant(answer.blocks, offer_);
   if (!grant_) throw std::runtime_error("its answer is malformed");
+  if (grant_->station != mac_) throw address_in_use(ip_, grant_->station);
   refuse_any(grant_->difference);
 }
 
@@ -78,6 +88,7 @@ void StartUp::take(const Answer& answer, Instant now) {
     if (answer.status != 0)
       throw std::runtime_error("it refuses its parameters: " + explain_refusal(answer.status));
     ended_at_ = now;
+    remind_at_ = now + kBetweenReminders;
     return;
   } else if (answer.status != 0) {
     const auto [submodule, record] = records_[calls_ - 1];

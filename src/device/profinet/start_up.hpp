@@ -9,7 +9,9 @@ namespace vplc::profinet {
 class StartUp {
  public:
   /// `coupler` keeps its frames' ids apart from those of the controller's other stations.
-  StartUp(const ProfinetStation& station, std::uint32_t ip, std::size_t coupler, bool is_legacy);
+  /// Calls go by `ip`, and only the station with that `mac` gets any parameters.
+  StartUp(const ProfinetStation& station, std::uint32_t ip, std::uint64_t mac, std::size_t coupler,
+          bool is_legacy);
 
   void await(device::Waits& waits) const;
   /// Throws any obstacle as a std::runtime_error, and may have had a grant by then.
@@ -34,6 +36,8 @@ class StartUp {
   void take_grant(const Answer& answer);
 
   const ProfinetStation& station_;
+  std::uint32_t ip_;
+  std::uint64_t mac_;
   std::size_t coupler_;
   Caller caller_;
   Offer offer_;
@@ -43,6 +47,7 @@ class StartUp {
   /// How many calls have followed the grant.
   std::size_t calls_ = 0;
   Instant ended_at_ = kNever;
+  Instant remind_at_ = kNever;
   bool is_ready_ = false;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
 /// Longer than a busy network takes, and well within the time for which a test is followed.
 constexpr Duration kLongestPing = std::chrono::milliseconds(100);
+/// So many of a test's connections need not be spread out.
+constexpr std::size_t kConnectionsAtOnce = 4;
 constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
@@ -27,9 +29,9 @@ void DeviceTask::await(device::Waits& waits) const {
   knocks_.await(waits);
   for (const auto& [device, ear] : ears_) waits.until(ear->listen_by());
   if ((untested_ & pinged_) != 0) waits.at_leisure(tested_at_, device::Haste::pressing);
-  if ((untested_ & ~pinged_) != 0) waits.at_leisure(tested_at_);
+  if ((untested_ & ~pinged_) != 0) waits.at_leisure(connect_at_);
   if (awaited_ != 0 && (untested_ & pinged_) == 0) waits.until(awaited_until_);
-  waits.until(std::min(test_judged_at_, silence_judged_at_));
+  waits.until(std::min({test_judged_at_, silence_judged_at_, next_test_at_}));
   if (!is_testing_ && orders.value().watched_from == Instant::min()) return;
   for (const auto& [addresses, server] : servers_) {
     server.ways.await(waits);
@@ -63,8 +65,9 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   drafted_.reset();
   drivers.flush();
   steward_.describe(report_);
+  sound(now);
   judge_silences(waits.woke_at());
-  orders.value().test != report_.test ? begin_test(now) : follow_test(waits, now);
+  test(waits, now);
   knocks_.step(drivers.stations(), orders.value(), tested_at_, now);
   report_.answers_knocks = knocks_.answered();
   paths.store(report_);
@@ -96,12 +99,22 @@ void DeviceTask::follow_names() {
   }
 }
 
+void DeviceTask::sound(Instant now) {
+  if (const std::optional<std::size_t> device = sounding_.choose(orders.value(), report_, now))
+    sounding_.aim(*drivers_, *device, ways_to(*device).name_in_use().get().ip, now);
+  sounding_.step(orders.value(), report_, now);
+}
+
 void DeviceTask::judge_silences(Instant looked_at) {
   silence_judged_at_ = kNever;
   for (const std::size_t device : Bits(orders.value().served)) {
     Instant& since = report_.silent_since[device];
     if (since == kNever) continue;
-    if (since + orders.value().least_silence() <= looked_at) {
+    // A device that is always slow would begin an urgent round with each request.
+    const Duration least =
+        std::clamp(2 * steward_.usual_silence(device), orders.value().least_silence(),
+                   orders.value().period * 2 / 3);
+    if (since + least <= looked_at) {
       const Duration watchdog = orders.value().devices[device].orders.watchdog;
       if (since < looked_at - watchdog - kLongestBacklog) continue;
       const std::uint32_t ip = ways_to(device).name_in_use().get().ip;
@@ -110,8 +123,7 @@ void DeviceTask::judge_silences(Instant looked_at) {
       since = looked_at;
     }
     // Among many adapters one is always a little late, and it is read again within a period.
-    if (!steward_.paces(device))
-      silence_judged_at_ = std::min(silence_judged_at_, since + orders.value().least_silence());
+    if (!steward_.paces(device)) silence_judged_at_ = std::min(silence_judged_at_, since + least);
     since = kNever;
   }
 }
@@ -247,6 +259,22 @@ void DeviceTask::look_out(device::Waits& waits, Instant now) {
   }
 }
 
+void DeviceTask::test(device::Waits& waits, Instant now) {
+  next_test_at_ = kNever;
+  if (orders.value().test == report_.test) return follow_test(waits, now);
+  // A device keeps room for a handshake that is dropped halfway, and has room for only a few.
+  Instant free_at = Instant::min();
+  for (const std::size_t device : Bits(tested_ & orders.value().tested & ~pinged_)) {
+    if (orders.value().io->device_of(device)->is_cyclic()) continue;
+    ways_to(device).follow_test(waits, now);
+    free_at = std::max(free_at, ways_to(device).answered_by());
+  }
+  if (now >= free_at) return begin_test(now);
+  untested_ = 0;
+  next_test_at_ = free_at;
+  follow_test(waits, now);
+}
+
 void DeviceTask::begin_test(Instant now) {
   const CouplerSet served = orders.value().served;
   tested_ = 0;
@@ -266,6 +294,8 @@ void DeviceTask::begin_test(Instant now) {
   report_.has_waited = false;
   is_testing_ = true;
   tested_at_ = now;
+  connections_ = 0;
+  connect_at_ = now + orders.value().before_connections;
   least_test_ = orders.value().least_test();
   test_judged_at_ = untested_ != 0 ? kNever : now + least_test_;
 }
@@ -282,7 +312,8 @@ void DeviceTask::choose_means(Instant now) {
     const std::optional<bool> answers = ways_to(device).answered_last_ping();
     const bool is_pingable = map.enip && !doubts_pings && answers.value_or(true);
     pingable_ = is_pingable ? pingable_ | only(device) : pingable_ & ~only(device);
-    const bool may_ping = is_pingable && !means_.take_connection(device, drivers_->devices, now);
+    const bool may_ping = is_pingable && !has_bit(report_.mute_to, device) &&
+                          !means_.take_connection(device, drivers_->devices, now);
     if (may_ping || map.profinet) pinged_ |= only(device);
     if (may_ping && !answers) unknown_ |= only(device);
   }
@@ -299,6 +330,8 @@ void DeviceTask::widen_test(std::size_t device, Instant now) {
                                   ? Ways::Means::both
                                   : Ways::Means::connection;
     if (!is_begun) ways.begin_test(drivers_->filters(), means, now);
+    if (!is_begun && means == Ways::Means::connection && ++connections_ >= kConnectionsAtOnce)
+      connect_at_ = now + orders.value().between_connections;
     tested_ |= only(device);
     if (means == Ways::Means::ping && orders.value().io->device_of(device)->enip) {
       awaited_ |= only(device);
@@ -325,7 +358,7 @@ void DeviceTask::follow_test(device::Waits& waits, Instant now) {
     do {
       widen_test(*Bits(untested_ & pinged_), now);
     } while ((untested_ & pinged_) != 0 && os::now() < now + device::Leisure::kRoom / 2);
-  } else if ((untested_ & ~pinged_) != 0 && waits.take_leisure()) {
+  } else if ((untested_ & ~pinged_) != 0 && now >= connect_at_ && waits.take_leisure()) {
     widen_test(*Bits(untested_ & ~pinged_), now);
   }
   // A thread that is behind has yet to look at its sockets.

@@ -5,6 +5,7 @@
 #include "device/loop.hpp"
 #include "host/devices/knocks.hpp"
 #include "host/devices/lookout.hpp"
+#include "host/devices/sounding.hpp"
 #include "host/devices/test_means.hpp"
 #include "host/devices/troubles.hpp"
 #include "host/devices/ways.hpp"
@@ -66,6 +67,9 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   [[nodiscard]] std::string why_no_inputs(std::size_t device) const;
   void join_groups(Instant now);
   void look_out(device::Waits& waits, Instant now);
+  void sound(Instant now);
+  /// Begins a new test, or follows the last.
+  void test(device::Waits& waits, Instant now);
   void begin_test(Instant now);
   /// Which of the `untested_` a ping will do for.
   void choose_means(Instant now);
@@ -98,6 +102,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   std::map<std::size_t, std::shared_ptr<enip::Ear>> ears_;
   std::uint32_t groups_learnt_ = 0;
   Knocks knocks_;
+  Sounding sounding_;
   DeviceTroubles troubles_;
   DeviceTroubles failed_ways_;
   /// The devices whose test goes on, when it began, and when it has had its least time.
@@ -107,6 +112,11 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   Duration least_test_{};
   /// Those whose test has yet to begin.
   CouplerSet untested_ = 0;
+  /// How many connections to Modbus devices it has begun, and when it may begin the next.
+  std::size_t connections_ = 0;
+  Instant connect_at_;
+  /// When a test that waits for the last one's handshakes begins anyway.
+  Instant next_test_at_ = kNever;
   /// Those that get only a ping in this test, and those of them that have never had one.
   CouplerSet pinged_ = 0;
   CouplerSet unknown_ = 0;

@@ -38,6 +38,11 @@ class Ways {
   [[nodiscard]] std::optional<bool> answered_last_ping() const { return ways_[in_use_].has_echoed; }
   /// It has refused or ignored its last connection, though it answered the ping beside that.
   [[nodiscard]] bool takes_only_pings() const { return ways_[in_use_].takes_only_pings; }
+  /// Until then, the answer to a connection that it has begun is likely to be on its way.
+  [[nodiscard]] Instant answered_by() const {
+    const Way& way = ways_[in_use_];
+    return way.test ? tested_at_ + 2 * way.usual : Instant::min();
+  }
   void end_test(Instant now);
   /// Otherwise `await` and `follow_test` have nothing to do.
   [[nodiscard]] bool is_testing() const;

@@ -29,7 +29,9 @@ struct StockDevice {
   std::uint64_t unheard_by = 0;
   /// For a controller's first device: those whose thread for all of its devices stands still.
   std::uint64_t stalled_at = 0;
-  /// Likewise for those that lose a share of their round trips to it, and that share.
+  /// Also for the first: each host's thread takes its orders so much later than they are given.
+  Duration orders_late_by{};
+  /// A bit for each host that loses a share of its round trips to it, and that share.
   std::uint64_t lossy_from = 0;
   double loss = 0;
   Random dice{1};

@@ -184,10 +184,13 @@ class Port final : public replica::DevicePort, replica::Steward::Outside {
         affect_(std::move(affect)) {}
 
   void order(const replica::PortOrders& orders) override {
-    affect_(while_open([this, orders] {
+    std::function<void()> take = while_open([this, orders] {
       orders_ = orders;
       step();
-    }));
+    });
+    if (const Duration delay = cable_to(0).device.orders_late_by; delay != Duration())
+      take = while_open([this, delay, take] { around_.timeline.after(delay, take); });
+    affect_(take);
   }
   const replica::DeviceReport& report(std::size_t device) override {
     return taken_[device] = published_[device];

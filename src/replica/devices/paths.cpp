@@ -26,6 +26,16 @@ constexpr Duration kBetweenTestsOfProof = 15ms;
 /// An urgent round tests so many silent adapters, and as many others. If it tested all, every stall
 /// would bring a storm of connections, and that the next stall. See journal/stock-plant.md.
 constexpr std::size_t kSample = 2;
+/// A test that is not pressing spreads its connections to Modbus devices over so many periods, or
+/// this time. Each host then adds a sixteenth to the devices' packets.
+constexpr int kPeriodsOfSpread = 16;
+constexpr Duration kLongestSpread = 1s;
+/// A Modbus device that is silent for so long is tested in time to rule out a reboot.
+constexpr Duration kLongestUntested = device::kShortestReboot / 4;
+/// A device need take only the connections of so many seats' tests, beside the primary's own.
+constexpr int kSeatsAtOnce = 3;
+/// A link that loses one packet in 20 fails so many in a row in one try of 1,000.
+constexpr int kFailuresOfACut = 3;
 /// Once every seat has tried all adapters, so many routine rounds share them.
 constexpr std::size_t kRoutinesForAll = 4;
 /// For a seat that has handed over since it heard no inputs. See journal/deaf-primary.md.
@@ -50,7 +60,13 @@ CouplerSet some_of(const CouplerSet& devices, std::size_t count, std::size_t fir
 
 }  // namespace
 
-void DevicePaths::test(const CouplerSet& devices) {
+void DevicePaths::test(const CouplerSet& devices, bool is_pressing, Duration delay) {
+  if (const PathReport& report = port_.paths(); report.test == orders_.test && report.has_waited)
+    losses_.note(orders_.tested, report.reached, context_.now());
+  const Duration spread = std::min(context_.timing.period * kPeriodsOfSpread, kLongestSpread);
+  orders_.before_connections = delay;
+  orders_.between_connections =
+      is_pressing ? Duration() : spread / std::max<int>(count_bits(devices), 1);
   ++orders_.test;
   orders_.tested = devices;
   port_.order(orders_);
@@ -76,8 +92,8 @@ CouplerSet DevicePaths::silent_for(Duration time, Instant now) {
 CouplerSet DevicePaths::dark(Instant now) {
   if (doubted_ == 0) return 0;
   CouplerSet devices = 0;
-  for (const std::size_t device :
-       Bits(doubted_ & asked_ & silent_for(kLongestTest, now) & ~reached())) {
+  const CouplerSet silent = silent_for(kLongestTest, now) & ~port_.paths().mute_to;
+  for (const std::size_t device : Bits(doubted_ & asked_ & silent & ~reached())) {
     if (reached_at_[device] < port_.paths().silent_since[device]) devices |= only(device);
   }
   return devices;
@@ -96,6 +112,23 @@ bool DevicePaths::has_news(const CouplerSet& silent, Instant now) {
     if (are_one) break;
   }
   return is_urgent;
+}
+
+CouplerSet DevicePaths::needing_own_test(Instant now) {
+  // The next look may be a period away.
+  const CouplerSet for_long = silent_for(kLongestUntested - context_.timing.period, now) & valid_;
+  CouplerSet devices = 0;
+  for (const std::size_t number : Bits(doubted_)) {
+    const DeviceMap& device = *orders_.io->device_of(number);
+    if (!device.is_cyclic() && (has_bit(for_long, number) || device.second_address.port != 0))
+      devices |= only(number);
+  }
+  return devices;
+}
+
+bool DevicePaths::has_outgrown_sample(Instant now) {
+  if (orders_.has_only_adapters || (doubted_ & ~asked_) == 0) return false;
+  return (needing_own_test(now) & ~asked_) != 0 || (at_stake() != 0 && (at_stake() & asked_) == 0);
 }
 
 void DevicePaths::note_stall() {
@@ -122,8 +155,11 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   const CouplerSet silent = silent_for(orders_.least_silence(), now) | neglected_;
   doubted_ &= silent;
   if (doubted_ != 0 || better_ != 0) judge();
-  const bool is_urgent = (neglected_ != 0 && !had_stalled) || has_news(silent & ~doubted_, now);
-  const bool is_routine = now >= routine_at_;
+  const bool is_urgent = (neglected_ != 0 && !had_stalled) || has_news(silent & ~doubted_, now) ||
+                         has_outgrown_sample(now);
+  // To connect to all devices at once would only make the late ones later.
+  const bool can_wait = !orders_.has_only_adapters && (silent & valid) != 0;
+  const bool is_routine = now - (can_wait ? kRoutine : Duration()) >= routine_at_;
   if (is_routine) {
     routine_at_ = now + kRoutine;
     // Adapters that are often a little late would otherwise begin all their rounds anew each time.
@@ -139,7 +175,8 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   }
   doubted_ = silent;
   ticket_ = context_.services.draw();
-  choose_devices(is_routine);
+  choose_devices(is_routine, now);
+  failed_tests_ = 0;
   orders_.vouched = 0;
   orders_.vouched_from = asked_at_ = now;
   counts_ = {};
@@ -149,8 +186,8 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   proofs_ = 0;
   prove_at_ = kNever;
   // The first shows the port how long a connection usually takes.
-  test(orders_.test == 0 ? devices_ : doubted_ & asked_);
-  ask();
+  test(orders_.test == 0 ? devices_ : doubted_ & asked_, at_stake() != 0);
+  ask(context_.other_seats());
 }
 
 CouplerSet DevicePaths::choose_for_routine() {
@@ -169,31 +206,34 @@ CouplerSet DevicePaths::choose_for_routine() {
   return some;
 }
 
-void DevicePaths::choose_devices(bool is_routine) {
+void DevicePaths::choose_devices(bool is_routine, Instant now) {
   const std::size_t first = ticket_ % std::max<std::size_t>(width_of(devices_), 1);
-  // Each Modbus device may have a second address to change to, or a reboot to rule out.
-  if (!orders_.has_only_adapters) {
+  // One is enough to keep a seat cut off, but all must be tried to end that.
+  CouplerSet missed = 0;
+  for (const CouplerSet& each : missed_)
+    missed |= is_routine ? each & devices_ : some_of(each & devices_, kSample, first);
+  if (is_routine && !orders_.has_only_adapters) {
     asked_ = devices_ | doubted_;
   } else {
     asked_ = is_routine ? choose_for_routine() : some_of(devices_ & ~doubted_, kSample, first);
     // Those that are switched off must not crowd out one that a swap could still save.
-    const CouplerSet at_stake = some_of(doubted_ & valid_, kSample, first);
-    asked_ |= at_stake | some_of(doubted_ & ~valid_, kSample, first) | (missed_ & devices_);
+    asked_ |= some_of(doubted_ & valid_, kSample, first) |
+              some_of(doubted_ & ~valid_, kSample, first) | needing_own_test(now) | missed;
   }
   const CouplerSet sound = asked_ & devices_ & ~doubted_;
-  to_prove_ = some_of(sound, kMostProofsOfATest, first) | (missed_ & sound);
-  if (is_routine) missed_ = 0;
+  to_prove_ = some_of(sound, kMostProofsOfATest, first) | (missed & sound);
 }
 
-void DevicePaths::ask() {
+void DevicePaths::ask(std::uint64_t seats) {
   std::array<std::uint8_t, kMaxDirectDevices*(1 + sizeof(std::uint32_t))> room;  // NOLINT(*-init)
   wire::Writer groups(room);
   for (const std::uint8_t device : Bits(devices_)) {
     if (const std::uint32_t group = orders_.devices[device].group) groups(device, group);
   }
+  // A device that is out of service says nothing of this seat, unless another reaches it.
   const std::uint64_t named =
-      suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
-  for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
+      suspects_ | (at_stake() != 0 || better_ != 0 ? bit(context_.spec.seat) : 0);
+  for (const SeatIndex seat : Bits(seats)) {
     context_.to_seat(seat,
                      wire::Paths{context_.spec.seat, ticket_, Step::question, asked_ & devices_,
                                  named | (suspects() & bit(seat)), to_prove_, true,
@@ -219,6 +259,7 @@ void DevicePaths::forget() {
   if (std::exchange(leaves_deaf_, false)) {
     absence_ = std::clamp(absence_ * kGrowthOfAbsence, kFirstAbsence, kLongestAbsence);
     absent_until_ = context_.now() + absence_;
+    proves_from_ = context_.now() + kFirstAbsence;
   }
   ticket_ = 0;
   doubted_ = 0;
@@ -226,19 +267,36 @@ void DevicePaths::forget() {
   hasten();
 }
 
-void DevicePaths::on(const wire::Paths& message) {
+void DevicePaths::heed(const wire::Paths& question) {
+  // If that leads to a swap, the controller must not move straight back.
+  suspects_ = question.suspects & context_.other_seats();
+  cut_off_ = suspects_ & bit(question.seat);
+}
+
+void DevicePaths::on(const wire::Paths& message, bool has_copy) {
   if (message.step != Step::question) return take(message);
-  if (question_ && question_->ticket == message.ticket) return answer();
+  const bool is_pressing = has_bit(message.suspects, message.seat);
+  if (question_ && question_->ticket == message.ticket) {
+    if (is_pressing) heed(message);
+    return answer();
+  }
   question_ = message;
   take_groups(std::exchange(question_->groups, {}));
-  answer_ = {context_.spec.seat, message.ticket, Step::so_far};
   prove_at_ = kNever;
-  // If that leads to a swap, the controller must not move straight back.
-  suspects_ = message.suspects & context_.other_seats();
-  cut_off_ = suspects_ & bit(message.seat);
+  heed(message);
   orders_.knocks = message.knocks;
   orders_.knocks_answered = message.knocks_answered;
-  test(message.devices & context_.spec.io.all());
+  // In a pressing round the primary makes a test too.
+  const bool gives_way = is_pressing && !has_copy && !orders_.has_only_adapters &&
+                         std::popcount(context_.other_seats()) >= kSeatsAtOnce;
+  test(message.devices & context_.spec.io.all(), is_pressing,
+       gives_way ? context_.timing.period / 2 : Duration());
+  const SeatIndex own = context_.spec.seat;
+  answer_ = {.seat = own,
+             .ticket = message.ticket,
+             .step = Step::so_far,
+             .suspects = context_.now() < absent_until_ ? bit(own) : 0,
+             .to_prove = losses_.are_frequent(context_.now()) ? message.devices : 0};
 }
 
 void DevicePaths::answer() {
@@ -249,11 +307,14 @@ void DevicePaths::insist(Instant now) {
   const Duration period = context_.timing.period;
   ask_at_ = doubted_ != 0 && now < urgent_until_ ? now + period / kQuestionsPerPeriod : kNever;
   if (ask_at_ == kNever) return;
-  ask();
+  ask(context_.other_seats() & ~concluded_);
   // A device that suits the period has answered by then.
   const CouplerSet tested = doubted_ & asked_;
   const CouplerSet overdue = tested & silent_for(period * 2 / 3, now);
-  if (overdue != 0 && (tested & ~reached()) == 0 && retests_left_-- > 0) test(tested);
+  if (overdue != 0 && (tested & ~reached()) == 0 && retests_left_-- > 0) {
+    failed_tests_ = 0;
+    test(tested);
+  }
 }
 
 void DevicePaths::poll(Instant now) {
@@ -274,7 +335,11 @@ void DevicePaths::follow_test(Instant now) {
   // A stall of this host is no time that the test has had.
   look_at_ = is_last ? kNever : now + tested_for_;
   tested_for_ *= 2;
-  if (!question_) return judge();
+  if (!question_) {
+    if (!must_test_again()) return judge();
+    ++failed_tests_;
+    return test(lost());
+  }
   answer_.devices |= devices;
   if (is_last) prove(devices, now);
   answer();
@@ -284,7 +349,7 @@ void DevicePaths::prove(const CouplerSet& devices, Instant now) {
   const wire::Paths& question = question_.value();
   const bool has_passed = (question.to_prove & ~devices) == 0;
   proofs_ += std::clamp<std::size_t>(count_bits(question.to_prove), 1, kMostProofsOfATest);
-  if (!has_passed || !has_bit(question.suspects, context_.spec.seat) || now < absent_until_)
+  if (!has_passed || !has_bit(question.suspects, context_.spec.seat) || now < proves_from_)
     proofs_ = 0;
   const bool is_proven = proofs_ >= kProofs;
   is_lame_ = !has_passed || (is_lame_ && proofs_ > 0 && !is_proven);
@@ -305,8 +370,11 @@ void DevicePaths::take(const wire::Paths& answer) {
   if (answer.step != Step::so_far) {
     if ((devices_ & ~asked_) == 0) tried_ |= bit(answer.seat);
     concluded_ |= bit(answer.seat);
-    missed_ |= asked_ & devices_ & ~answer.devices & ~doubted_;
+    missed_[answer.seat] |= asked_ & devices_ & ~doubted_;
+    missed_[answer.seat] &= ~answer.devices;
   }
+  absent_ = (absent_ & ~bit(answer.seat)) | (answer.suspects & bit(answer.seat));
+  lossy_ = (lossy_ & ~bit(answer.seat)) | (answer.to_prove != 0 ? bit(answer.seat) : 0);
   if (answer.step == Step::proven) {
     suspects_ &= ~bit(answer.seat);
     ousted_ &= ~bit(answer.seat);
@@ -322,14 +390,21 @@ CouplerSet DevicePaths::unheard() {
   return devices != 0 && std::ranges::none_of(orders_.io->devices, would_trip) ? devices : 0;
 }
 
-void DevicePaths::judge() {
+CouplerSet DevicePaths::lost() {
   // A device that is only slow takes this host's connection too.
-  const CouplerSet compared = devices_ & asked_;
-  const CouplerSet silent = compared & doubted_ & silent_for({}, asked_at_);
-  for (const std::size_t device : Bits(reached())) reached_at_[device] = asked_at_;
+  const CouplerSet silent = devices_ & orders_.tested & doubted_ & silent_for({}, asked_at_);
   const PathReport& report = port_.paths();
-  const CouplerSet lost =
-      report.test == orders_.test && report.has_waited ? silent & ~report.reached : 0;
+  return report.test == orders_.test && report.has_waited ? silent & ~report.reached : 0;
+}
+
+bool DevicePaths::must_test_again() {
+  return (lossy_ | suspects_) != 0 && failed_tests_ < kFailuresOfACut - 1 && (lost() & valid_) != 0;
+}
+
+void DevicePaths::judge() {
+  const CouplerSet compared = devices_ & asked_;
+  for (const std::size_t device : Bits(reached())) reached_at_[device] = asked_at_;
+  const CouplerSet lost = this->lost() & asked_;
   const std::size_t own = count_bits(compared & ~lost);
   // One that is out of service may be asked nothing, so it is no measure for the other seats.
   counts_[context_.spec.seat] = count_bits(compared & valid_ & ~lost);
@@ -340,20 +415,26 @@ void DevicePaths::judge() {
     if (port_.paths().silent_since[device] - kHeardAfter > term_began_) absence_ = {};
   }
   // For one that is about to trip, any other seat is worth a try.
-  const bool is_at_stake = neglected_ == 0 && (deaf_to & valid_) != 0;
-  better_ = 0;
+  const bool is_at_stake = (deaf_to & valid_) != 0;
+  const bool is_sure = !must_test_again();
+  const std::uint64_t was_better = std::exchange(better_, 0);
   cut_off_ &= ~concluded_;
   for (const SeatIndex seat : Bits(context_.other_seats())) {
-    if (counts_[seat] > own && (is_cut || !has_bit(suspects_, seat))) better_ |= bit(seat);
+    if (counts_[seat] > own && is_sure && (is_cut || !has_bit(suspects_, seat)))
+      better_ |= bit(seat);
     if (counts_[seat] <= own && counts_[seat] + count_bits(deaf_to) > own &&
-        (is_at_stake || !has_bit(suspects(), seat))) {
+        (is_at_stake || !has_bit(suspects() | absent_, seat))) {
       better_ |= bit(seat);
       leaves_deaf_ = neglected_ == 0;
+      // Another seat has failed to hear one that is out already, so this counts as a second time.
+      if (leaves_deaf_ && !is_at_stake) absence_ = std::max(absence_, kFirstAbsence);
     }
     if (counts_[seat] < std::ranges::max(counts_)) cut_off_ |= bit(seat) & concluded_;
   }
   suspects_ |= cut_off_;
   is_lame_ = is_lame_ || better_ != 0;
+  // A successor must know why it gets the controller.
+  if (better_ != was_better && at_stake() == 0) ask(better_ & ~was_better);
 }
 
 }  // namespace vplc::replica

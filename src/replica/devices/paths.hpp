@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/context.hpp"
+#include "replica/devices/losses.hpp"
 #include "replica/devices/port.hpp"
 #include "wire/device_messages.hpp"
 
@@ -24,7 +25,8 @@ class DevicePaths {
   void hasten() { routine_at_ = Instant::min(); }
   /// Another copy has been the primary meanwhile.
   void forget();
-  void on(const wire::Paths& message);
+  /// A seat that `has_copy` could be handed the controller at once.
+  void on(const wire::Paths& message, bool has_copy);
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return std::min({look_at_, ask_at_, prove_at_}); }
 
@@ -34,6 +36,9 @@ class DevicePaths {
   [[nodiscard]] std::uint64_t cut_off() const { return cut_off_; }
   /// These must prove their paths before the controller returns to them. One test can pass by luck.
   [[nodiscard]] std::uint64_t suspects() const { return suspects_ | ousted_; }
+  /// These have lately left the controller because they heard no inputs, which no test shows. They
+  /// are the last choice for a copy, and get the controller only from a host that is leaving.
+  [[nodiscard]] std::uint64_t absent() const { return absent_; }
   /// This copy has taken over from that one.
   void note_ousted(SeatIndex seat) { ousted_ = bit(seat); }
   /// How much longer this seat waits before it claims. One that loses packets would take a sound
@@ -41,16 +46,24 @@ class DevicePaths {
   [[nodiscard]] Duration handicap() const { return is_lame_ ? context_.timing.period : Duration(); }
 
  private:
-  void test(const CouplerSet& devices);
+  /// Unless it `is_pressing`, its connections to Modbus devices are spread out.
+  void test(const CouplerSet& devices, bool is_pressing = true, Duration delay = {});
   [[nodiscard]] CouplerSet reached();
   /// Those that have owed an answer for so long.
   [[nodiscard]] CouplerSet silent_for(Duration time, Instant now);
   /// Whether any of those has been silent for long enough to begin an urgent round.
   bool has_news(const CouplerSet& silent, Instant now);
+  /// Those in service that are doubted. Every test is pressing while there are any.
+  [[nodiscard]] CouplerSet at_stake() const { return doubted_ & valid_ & devices_; }
+  /// The Modbus devices that a round must ask for, even if it takes only a sample of the others.
+  [[nodiscard]] CouplerSet needing_own_test(Instant now);
+  /// Whether the sample of the last round no longer covers what is at stake.
+  [[nodiscard]] bool has_outgrown_sample(Instant now);
   /// These two are for the round that begins.
   CouplerSet choose_for_routine();
-  void choose_devices(bool is_routine);
-  void ask();
+  void choose_devices(bool is_routine, Instant now);
+  void ask(std::uint64_t seats);
+  void heed(const wire::Paths& question);
   void take_groups(ByteView groups);
   void insist(Instant now);
   void follow_test(Instant now);
@@ -58,6 +71,11 @@ class DevicePaths {
   /// Counts a test that has ended towards a proof.
   void prove(const CouplerSet& devices, Instant now);
   void take(const wire::Paths& answer);
+  /// Of the devices that are silent, those that have failed this seat's own test.
+  [[nodiscard]] CouplerSet lost();
+  /// If another seat loses packets too, the loss may be at the devices' end. This one must then
+  /// fail several tests in a row before it takes any other for better.
+  [[nodiscard]] bool must_test_again();
   void judge();
   /// The port's thread may stand still while the lane runs, and then reports no silence.
   void note_stall();
@@ -74,8 +92,8 @@ class DevicePaths {
   /// The seats are compared by these in this round, and a suspect proves itself by the second.
   CouplerSet asked_ = 0;
   CouplerSet to_prove_ = 0;
-  /// Sound ones that some seat has not reached since the last routine round began.
-  CouplerSet missed_ = 0;
+  /// By seat, the sound ones that it did not reach in its last test of them.
+  std::array<CouplerSet, kMaxSeats> missed_{};
   /// Those that wait for their turn in a routine round.
   CouplerSet due_ = 0;
   /// The seats that have tried all devices, and those that have answered since the last routine
@@ -101,6 +119,11 @@ class DevicePaths {
   std::uint64_t cut_off_ = 0;
   std::uint64_t suspects_ = 0;
   std::uint64_t ousted_ = 0;
+  std::uint64_t absent_ = 0;
+  /// Those that lose a packet now and then.
+  std::uint64_t lossy_ = 0;
+  int failed_tests_ = 0;
+  Losses losses_;
   /// It has reached fewer devices than another seat, and has not proven its paths since.
   bool is_lame_ = false;
 
@@ -112,12 +135,14 @@ class DevicePaths {
   /// Those in service that the port has left alone for too long.
   CouplerSet neglected_ = 0;
 
-  // No test shows whether a seat would hear an adapter. So one that has left for that reason stays
-  // a suspect for a time, which grows each time that it comes back and hears none.
+  // No test shows whether a seat would hear an adapter. So one that has left for that reason is
+  // absent for a time, which grows each time that it comes back and hears none.
   Instant term_began_ = kNever;
   bool leaves_deaf_ = false;
   Duration absence_{};
   Instant absent_until_ = Instant::min();
+  /// It withholds its proof for the first seconds of that.
+  Instant proves_from_ = Instant::min();
 
   /// Another seat's, while the test is for that.
   std::optional<wire::Paths> question_;

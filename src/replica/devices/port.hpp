@@ -55,6 +55,9 @@ struct PortOrders {
   /// A new number has it connect to the `tested` devices, and send them nothing.
   std::uint32_t test = 0;
   CouplerSet tested = 0;
+  /// The test's first connection waits so long, and all but its first few are so far apart.
+  Duration before_connections{};
+  Duration between_connections{};
   /// Another host is the primary, and would answer the knocks of device/enip/knock.hpp. It has
   /// answered some for these adapters, so they are out of reach if this host's get no answer.
   bool knocks = false;
@@ -127,6 +130,8 @@ struct PathReport {
   std::array<Instant, kMaxDirectDevices> silent_since{};
   /// Those whose inputs have stopped for so long that only a handover now could still save them.
   CouplerSet unheard = 0;
+  /// Those that are heard, and count as silent only because a ping has had no answer.
+  CouplerSet mute_to = 0;
   /// Of the newest orders that it has taken.
   std::uint64_t cycle = 0;
   /// As device::Driver::dropped, in all.

@@ -41,6 +41,11 @@ class Steward {
   [[nodiscard]] bool paces(std::size_t device) const {
     return device < charges_.size() && charges_[device].is_paced;
   }
+  /// As device::Driver::usual_silence.
+  [[nodiscard]] Duration usual_silence(std::size_t device) const {
+    const bool has_driver = device < charges_.size() && charges_[device].driver;
+    return has_driver ? charges_[device].driver->usual_silence() : Duration();
+  }
   /// All but the test.
   void describe(PathReport& report) const;
 

@@ -29,6 +29,10 @@ bool misses_devices(const Context& context, SeatIndex seat) {
   return context.devices != nullptr && has_bit(context.devices->paths.cut_off(), seat);
 }
 
+bool is_absent(const Context& context, SeatIndex seat) {
+  return context.devices != nullptr && has_bit(context.devices->paths.absent(), seat);
+}
+
 }  // namespace
 
 void Planner::recall(const Ledger& ledger) {
@@ -172,6 +176,7 @@ std::size_t Planner::rank(SeatIndex seat) const {
 
 bool Planner::unfit(SeatIndex seat, const Others& others) const {
   if (context_.devices != nullptr && has_bit(context_.devices->paths.suspects(), seat)) return true;
+  if (is_absent(context_, seat) && !leaving()) return true;
   return shunned(seat) || has_bit(cut_off_, seat) ||
          (seat == context_.spec.seat ? leaving() : has_bit(others.leaving, seat));
 }
@@ -194,7 +199,7 @@ SeatIndex Planner::best_primary(const Others& others) const {
   // A witness that has nowhere else to go is dismissed as soon as it is paired.
   if (leaving() || context_.members.count() == 3) outside &= ~others.witnesses;
   const auto drawbacks = [&](SeatIndex seat) {
-    return std::pair(ranks_last(seat, seat == own), rank(seat));
+    return std::tuple(is_absent(context_, seat), ranks_last(seat, seat == own), rank(seat));
   };
   for (const SeatIndex seat : Bits(bit(own) | others.standbys | outside)) {
     if (unfit(seat, others)) continue;
@@ -215,8 +220,8 @@ std::uint64_t Planner::best_standbys(const Others& others, std::size_t count) co
     // With two standbys the placement has weighed the racks already.
     const bool is_spare = count > 1 && !spec.seats[seat].usual;
     return std::tuple(has_bit(cut_off_, seat), has_bit(others.leaving, seat), shunned(seat),
-                      ranks_last(seat, has_bit(others.standbys, seat)), is_spare, shares_rack,
-                      rank(seat));
+                      is_absent(context_, seat), ranks_last(seat, has_bit(others.standbys, seat)),
+                      is_spare, shares_rack, rank(seat));
   };
   for (std::size_t taken = std::popcount(chosen); taken < count; ++taken) {
     std::uint64_t seats = (others.standbys | others.learners | candidates()) & ~chosen;

@@ -230,7 +230,7 @@ class OneStation(Stations):
         said = self.dissected()
         for kind in ("Ident Req", "Connect request", "Index:(0x1), 3000 bytes",
                      "Command: ParameterEnd", "Application Ready.rsp", "Read Implicit request",
-                     "(Valid,Primary,Ok,Run)", "(Valid,Primary,Ok,Stop)", "ACK-RTA", "Alarm Ack",
+                     "(Valid,Primary,Ok,Run)", "(Valid,Primary,Ok,Stop)", "Alarm Ack",
                      "ERR-RTA"):
             self.assertIn(kind, said)
 

@@ -4,10 +4,9 @@ import contextlib
 import subprocess
 
 from devices.test_profinet import Stations
-from known_bug import known_bug
 
 # A routine test of the paths finds it in time in about one cut of four.
-MOST_CUTS = 12
+CUTS = 4
 
 
 class MuteHost(Stations):
@@ -24,13 +23,10 @@ class MuteHost(Stations):
         subprocess.run([*nft, "delete table bridge guard"], check=True)
 
     def test_it_hands_over_before_the_station_trips(self):
-        for _ in range(MOST_CUTS):
+        for _ in range(CUTS):
             victim = self.primary()
             connection = self.frames()[-1]["id"]
             with self.mute(victim):
                 self.wait_for(lambda: self.writer() != victim, "another writer")
                 self.wait_for_inputs()
-            if self.frames()[-1]["id"] != connection:
-                break
-        with known_bug("mute-primary-trips-its-stations", "a new connection"):
             self.assertEqual(self.frames()[-1]["id"], connection, "a new connection")

@@ -17,7 +17,7 @@ with Plant(controller() + station(0, record=10) + station(1, record=11), "pp") a
     print("alarms:", p.alarms())
     records = [[e["data"][0] for e in p.log(k, what="record")] for k in (0, 1)]
     verdict(
-        11 in records[0] or 10 in records[1],
-        "only the parameter 10 at station 0, and only 11 at station 1",
+        11 in records[0] or 10 in records[1] or not (p.scan_at(0) and p.scan_at(1)),
+        "only the parameter 10 at station 0, and only 11 at station 1, with both in service",
         "%s and %s, and %d of them in service" % (*records, sum(p.scan_at(k) != 0 for k in (0, 1))),
     )

@@ -1,5 +1,5 @@
-"""The answer to a station's alarm is lost, its receipt is not, and the primary dies before it
-repeats the answer.
+"""The answer to a station's alarm is lost, any other receipt for it is not, and the primary dies
+before it repeats the answer.
 
 A module is then exchanged. With --control no frame is lost.
 """
@@ -16,7 +16,7 @@ with Plant(controller(period="100ms") + station(0), "p") as p:
     if not CONTROL:
         p.drop('iifname "io-%s" @nh,0,16 0xfe01 @nh,48,8 0x11' % primary)
     p.set(0, do="alarm")
-    wait(lambda: p.log(0, what="receipt"), 5, 0.005) or give_up("no receipt")
+    wait(lambda: p.log(0, what="alarm"), 5, 0.005) or give_up("no alarm")
     time.sleep(0.02)
     p.kill(primary)
     CONTROL or not p.log(0, what="answer") or give_up("the answer was not lost")

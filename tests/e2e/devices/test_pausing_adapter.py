@@ -1,10 +1,9 @@
-"""Open bugs of a drain beside stock devices."""
+"""A drain after an adapter has paused its inputs, for all hosts alike."""
 
 import subprocess
 import time
 
 from adapter_line import AdapterLine, adapter_table
-from known_bug import known_bug
 from stock_line import HOSTS, StockLine
 
 
@@ -39,8 +38,4 @@ class PausingAdapter(AdapterLine):
                 time.sleep(3)
         time.sleep(2.5)
         self.wait_until_whole()
-        drain = self.try_vplc("drain", self.plant, third, "--timeout", "10s")
-        if "still holds copies after" not in drain.stderr:
-            self.skipTest("the pauses did not leave both other hosts under suspicion")
-        with known_bug("drain-waits-for-suspect-hosts", "still holds copies"):
-            self.assertEqual(drain.returncode, 0, drain.stderr)
+        self.run_vplc("drain", self.plant, third, "--timeout", "10s")
