@@ -286,8 +286,8 @@ void DevicePaths::on(const wire::Paths& message, bool has_copy) {
   heed(message);
   orders_.knocks = message.knocks;
   orders_.knocks_answered = message.knocks_answered;
-  // In a pressing round the primary makes a test too.
-  const bool gives_way = is_pressing && !has_copy && !orders_.has_only_adapters &&
+  // The primary may make a test too.
+  const bool gives_way = !has_copy && !orders_.has_only_adapters &&
                          std::popcount(context_.other_seats()) >= kSeatsAtOnce;
   test(message.devices & context_.spec.io.all(), is_pressing,
        gives_way ? context_.timing.period / 2 : Duration());

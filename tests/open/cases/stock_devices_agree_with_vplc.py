@@ -139,6 +139,7 @@ with Plant(described(), "peem", top='etcd = ["http://198.18.0.250:2379"]\n') as 
         if not wait(agree, 40):
             finds.append("no agreement after %s: %s %s" % (fault.__name__, p.state(), p.alarms()))
             break
+    p.kill("mock")
     left_at = {}
     for e in sorted(p.log(what="out"), key=lambda e: e["t"]):
         left_at.setdefault(e["scan"], e["t"])
