@@ -911,6 +911,7 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `takeover_ends_a_stations_alarms.py` kills the primary once the station has sent its alarm, and no longer once it has had a receipt | Not yet checked. There is no separate receipt now. The verdict is the same, and the former build still fails it |
 | `OneStation` no longer looks for an `ACK-RTA` frame of the controller's | Not yet checked. The answer is now the only receipt, and the test still needs that |
 | `MuteHost`, `LongSetup` and `PausingAdapter` are ordinary tests | Not yet checked. Each assertion is the same. The first makes four cuts, which all must hold, where it made up to twelve to find one that did not |
+| `Pings` counts the pings that the two other hosts send, and no longer all that the adapters get | Not yet checked. The primary's own pings would have made its share of connections look smaller |
 | Both adapters of `Overheard` have `multicast` | As strict for multicast. That line no longer mixes the two kinds, which `RollCall` now does |
 | The simulated station stores a wide mask, where it had a mask of all ones | As strict. `NarrowMask` covers the other case |
 | `spec/periods` waits for the end of the leases that a copy has followed | As strict: its assertions are unchanged |

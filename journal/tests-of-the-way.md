@@ -6,7 +6,7 @@ Each figure below is one run of the script that its bug names, on two or three b
 | Problem | Rule | Before | After |
 |---|---|---|---|
 | [All devices were tested in one period](bugs/tests-of-the-way-trip-modbus-devices.md) | A routine test opens four connections at once, and spreads the rest over 16 periods or 1 s. An urgent one takes a sample | 24 trips every 2 s | None in 12 s |
-| [A slow device had up to eight connections](bugs/tests-need-eight-connections.md) | Its usual delay is no silence, a test waits for the last one's handshakes, and a fourth seat waits half a period | `degraded` three to five times in 22 s | Never |
+| [A slow device had up to eight connections](bugs/tests-need-eight-connections.md) | Its usual delay is no silence, a test waits for the last one's handshakes, and a fourth seat tests last | `degraded` three to five times in 22 s | Never |
 | [One lost handshake moved the controller](bugs/lossy-devices-move-the-controller.md) | Where another seat loses packets too, it takes three in a row | 8 to 36 moves a minute at 3% | One away and one back |
 | [A port that no longer sends went unnoticed](bugs/mute-primary-trips-its-stations.md) | The primary pings one device about once a period | 3 trips in 3 cuts | None |
 | A deaf host was a suspect, so [drains waited](bugs/drain-waits-for-suspect-hosts.md), and [it stayed the standby](bugs/two-deaf-hosts-keep-a-controller.md) | It says that it is absent, which is apart from its proof | Minutes, or for ever | Seconds |

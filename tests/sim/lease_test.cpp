@@ -146,6 +146,20 @@ TEST(Lease, ALossyCableAtTheDevicesLeavesTheControllerWhereItIs) {
   }
 }
 
+TEST(Lease, ADeviceThatIsSwitchedOnCostsNoProtection) {
+  Line line;
+  const auto is_degraded = [&] {
+    return line.world.status(0).state != replica::RunState::protected_;
+  };
+  // Some of these come just after a routine test has missed it.
+  for (int turn = 0; turn < 100; ++turn) {
+    line.device(kValve).cut_from = kAllHosts;
+    line.world.run_for(between(line.world.random(), 3s, 5s));
+    line.device(kValve).cut_from = 0;
+    ASSERT_FALSE(line.world.run_until(is_degraded, 3s)) << "turn " << turn;
+  }
+}
+
 TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {
   Line line;
   line.cut_from_devices(bit(1));

@@ -174,6 +174,7 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
     ask_at_ = now + context_.timing.period * 2 / kQuestionsPerPeriod;
   }
   doubted_ = silent;
+  valid_when_asked_ = valid;
   ticket_ = context_.services.draw();
   choose_devices(is_routine, now);
   failed_tests_ = 0;
@@ -289,8 +290,9 @@ void DevicePaths::on(const wire::Paths& message, bool has_copy) {
   // The primary may make a test too.
   const bool gives_way = !has_copy && !orders_.has_only_adapters &&
                          std::popcount(context_.other_seats()) >= kSeatsAtOnce;
-  test(message.devices & context_.spec.io.all(), is_pressing,
-       gives_way ? context_.timing.period / 2 : Duration());
+  const Duration period = context_.timing.period;
+  const Duration delay = std::min(is_pressing ? period / 2 : period * 2, kLongestTest);
+  test(message.devices & context_.spec.io.all(), is_pressing, gives_way ? delay : Duration());
   const SeatIndex own = context_.spec.seat;
   answer_ = {.seat = own,
              .ticket = message.ticket,
@@ -406,8 +408,9 @@ void DevicePaths::judge() {
   for (const std::size_t device : Bits(reached())) reached_at_[device] = asked_at_;
   const CouplerSet lost = this->lost() & asked_;
   const std::size_t own = count_bits(compared & ~lost);
-  // One that is out of service may be asked nothing, so it is no measure for the other seats.
-  counts_[context_.spec.seat] = count_bits(compared & valid_ & ~lost);
+  // One that is out of service may be asked nothing, so it is no measure for the other seats. Nor
+  // is one that may have been switched on after their tests.
+  counts_[context_.spec.seat] = count_bits(compared & valid_ & valid_when_asked_ & ~lost);
   // If the loss is at the device's end, each further swap only adds to it.
   const bool is_cut = (lost & silent_for(context_.timing.period, context_.now())) != 0;
   const CouplerSet deaf_to = unheard() & compared & ~lost;

@@ -89,6 +89,7 @@ class DevicePaths {
   // As the primary.
   CouplerSet devices_ = 0;
   CouplerSet valid_ = 0;
+  CouplerSet valid_when_asked_ = 0;
   /// The seats are compared by these in this round, and a suspect proves itself by the second.
   CouplerSet asked_ = 0;
   CouplerSet to_prove_ = 0;

@@ -19,17 +19,18 @@ class Pings(Firewall):
         for place in range(2, ADAPTERS):
             self.start_adapter(place)
 
-    def counted(self, protocol, name):
-        """By the adapters' kernel."""
-        text = subprocess.check_output([*self.cabinet.enter, "cat", "/proc/net/snmp"], text=True)
+    def counted(self, machine, protocol, name):
+        """By its kernel."""
+        text = subprocess.check_output([*machine.enter, "cat", "/proc/net/snmp"], text=True)
         names, values = (row.split() for row in text.splitlines() if row.startswith(protocol + ":"))
         return int(values[names.index(name)])
 
     def pings(self):
-        return self.counted("Icmp", "InEchos")
+        """Those of tests. The first primary sends many more, for another purpose."""
+        return sum(self.counted(self.machines[host], "Icmp", "OutEchos") for host in HOSTS[1:])
 
     def connections(self):
-        return self.counted("Tcp", "PassiveOpens")
+        return self.counted(self.cabinet, "Tcp", "PassiveOpens")
 
     def test_they_spare_connections_and_still_find_a_cut_and_a_closed_port(self):
         self.reset_motor()
