@@ -349,7 +349,7 @@ class Listener::Porter {
       });
       --by_peer[(*oldest)->peer()];
       unsent -= (*oldest)->unsent();
-      (*oldest)->drop();
+      (*oldest)->give_way();
       waiting.erase(oldest);
     }
   }

@@ -137,6 +137,17 @@ TEST_F(ListenerTest, ARelaysConnectionEndsOnlyWithAnAnswerThatSaysSo) {
   EXPECT_THAT(kept.back().read_answer(), HasSubstr("Connection: close"));
 }
 
+TEST_F(ListenerTest, AConnectionThatAChangeMayBeAboutToUseIsToldWhyItEnds) {
+  RawClient asked(address_);
+  asked.send(fmt::format("GET /id HTTP/1.1\r\n{}: 1\r\n\r\n", client::kDirectHeader));
+  ASSERT_THAT(asked.read_answer(), StartsWith("HTTP/1.1 200"));
+  RawClient fresh(address_);
+  std::list<RawClient> flood;
+  while (flood.size() < client::kMaxWaitingConnections + 50) flood.emplace_back(address_);
+  for (RawClient* each : {&asked, &fresh})
+    EXPECT_THAT(each->read_answer(), AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("busy")));
+}
+
 TEST_F(ListenerTest, ARequestIsKnownToBeAsOldAsItsLastByte) {
   RawClient client(address_);
   client.send("GET /wait HTTP/1.1\r\n\r\n");

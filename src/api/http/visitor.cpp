@@ -140,18 +140,32 @@ void Visitor::refuse_if_head_is_faulty() {
       info(MHD_CONNECTION_INFO_HTTP_STATUS) != nullptr)
     return;
   awaits_head_ = false;
-  const HttpResponse refusal = respond(client::Result::bad_input,
-                                       "the Content-Length is not valid, or the head is too large");
+  send_last(respond(client::Result::bad_input,
+                    "the Content-Length is not valid, or the head is too large"));
+}
+
+void Visitor::send_last(const HttpResponse& refusal) {
   const std::string text = fmt::format(
-      "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Type: {}\r\n"
-      "Content-Length: {}\r\n\r\n{}",
-      refusal.content_type, refusal.body.size(), refusal.body);
-  if (const MHD_ConnectionInfo* const tls = info(MHD_CONNECTION_INFO_GNUTLS_SESSION)) {
-    gnutls_record_send(static_cast<gnutls_session_t>(tls->tls_session), text.data(), text.size());
-  } else {
+      "HTTP/1.1 {} {}\r\nConnection: close\r\nContent-Type: {}\r\nContent-Length: {}\r\n\r\n{}",
+      refusal.status, MHD_get_reason_phrase_for(refusal.status), refusal.content_type,
+      refusal.body.size(), refusal.body);
+  const MHD_ConnectionInfo* const tls =
+      MHD_get_connection_info(connection_, MHD_CONNECTION_INFO_GNUTLS_SESSION);
+  if (tls == nullptr) {
     ::send(socket_, text.data(), text.size(), MSG_NOSIGNAL);
+  } else if (has_asked_) {  // Otherwise its handshake may not have ended.
+    gnutls_record_send(static_cast<gnutls_session_t>(tls->tls_session), text.data(), text.size());
   }
   shutdown(socket_, SHUT_WR);
+}
+
+void Visitor::give_way() {
+  // Other clients expect an idle connection to end in silence, and then open a new one.
+  if (phase_ == Phase::asking && !exchange_ && (is_first_ || is_direct_)) {
+    send_last(respond(client::Result::busy, fmt::format("a host keeps {} idle connections",
+                                                        client::kMaxWaitingConnections)));
+  }
+  drop();
 }
 
 bool Visitor::take_head(const char* method) {
@@ -160,9 +174,9 @@ bool Visitor::take_head(const char* method) {
     return false;
   // The library leaves out the body of the answer.
   wants_only_head_ = std::string_view(method) == "HEAD";
-  is_relayed_write_ =
-      std::string_view(method) == "PUT" &&
+  is_direct_ =
       MHD_lookup_connection_value(connection_, MHD_HEADER_KIND, client::kDirectHeader) != nullptr;
+  is_relayed_write_ = is_direct_ && std::string_view(method) == "PUT";
   RequestHead head{wants_only_head_ ? "GET" : method,
                    std::move(path_),
                    pairs_of(connection_, MHD_HEADER_KIND),

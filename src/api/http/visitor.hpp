@@ -50,6 +50,9 @@ class Visitor {
   void finish_by(Instant time);
   /// Has the library close the connection.
   void drop();
+  /// The same, to make room. A change may be on its way, whose sender must learn that it was not
+  /// made.
+  void give_way();
 
   /// Another host has relayed a write over it, and may send the next at any moment.
   [[nodiscard]] bool is_kept() const { return is_kept_; }
@@ -68,6 +71,8 @@ class Visitor {
   /// False if a relay would keep the connection, and there is no room for that.
   bool keep_for_relay(int status);
   bool send(HttpResponse response);
+  /// Answers ahead of the library, and ends this side of the connection.
+  void send_last(const HttpResponse& refusal);
   ssize_t pull(std::span<char> into);
   void enter(Phase phase, Duration time);
   void suspend();
@@ -84,6 +89,8 @@ class Visitor {
   Instant since_;
   Instant deadline_;
   bool suspended_ = false;
+  /// Its last request came from another host or a command.
+  bool is_direct_ = false;
   bool is_relayed_write_ = false;
   bool is_kept_ = false;
   bool has_asked_ = false;
