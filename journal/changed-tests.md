@@ -866,6 +866,8 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | `test_it_goes_back_with_etcd_only_once_the_hosts_have` must be refused a plain resume, and forces it | Stricter. It puts all disks back, which [the hosts now see](only-members-count.md) |
 | `standbys_death_loses_a_devices_pulses.py` is deleted. `LateEdges.NoPulseIsLostWhenAnyHostButThePrimaryDies` now kills the only standby too | The script passes, but only on a machine that stalls for no 20 ms in 25 s. The simulator demands the same of 30 seeds |
 | `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough` compiles under the rules of 0.8 | Under those of 0.9 the run's copy would pass it, whenever the state was saved |
+| `VendorLibraries.ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed` also takes a time's address where it expects the warning | Without that, the copy is now converted, which `EveryCopyOfATime…` demands |
+| `program_runs_on_beside_a_deaf_adapter.py` makes the adapter's status say "run" for good, and must pass | That is the harder case, and its limit is the same. A copy with a short `watchdog` is the expected failure |
 
 `tests/open/cases/odd_values_in_connectors.py` expected a reference to give the value that it leads to. It now expects `bad_tag` and a refused read, and adds a reference in an instance and a write of a list. It no longer prints what MQTT had, which it never judged.
 

@@ -101,10 +101,26 @@ TEST_F(Initial, IsTakenIfOnlyAnotherElementIsRead) {
   EXPECT_THAT([&] { values("{ 'a[1]' = 5 }"); }, refuses("it is worked out"));
 }
 
+TEST_F(Initial, IsTakenIfOnlyAnotherAddressIsFollowed) {
+  more_ = "k : Keeps(ADR(Alarm)); f : Follows(ADR(High));";
+  EXPECT_EQ(values("{ Alarm = 40 }"), "1000 900 40 T#1s T#1s 1 ");
+}
+
+TEST_F(Initial, IsRefusedIfItsAddressIsFollowedAfterADetour) {
+  for (const char* more : {"p : POINTER TO INT := ADR(Alarm); f : Follows(p);",
+                           "k : Keeps(ADR(Alarm)); f : Follows(k.kept);",
+                           "p : ARRAY[1..1] OF POINTER TO INT := [ADR(Alarm)]; f : Follows(p[1]);",
+                           "p : POINTER TO INT := ADR(Alarm); f : Follows(p + 0);"}) {
+    more_ = std::string(more) + "g : Follows(ADR(High));";
+    EXPECT_THAT([&] { values("{ Alarm = 7 }"); }, refuses("it is worked out")) << more;
+  }
+}
+
 using KnownBugInitial = Initial;
 
-TEST_F(KnownBugInitial, IsTakenIfOnlyAnotherAddressIsFollowed) {
-  more_ = "k : Keeps(ADR(Alarm)); f : Follows(ADR(High));";
+TEST_F(KnownBugInitial, IsTakenIfAPointerInAnArrayIsFollowed) {
+  more_ =
+      "k : Keeps(ADR(Alarm)); p : ARRAY[1..1] OF POINTER TO INT := [ADR(High)]; f : Follows(p[1]);";
   const auto load = [&] { values("{ Alarm = 40 }"); };
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load()), "Alarm: it is worked out");
 }

@@ -38,6 +38,31 @@ TEST(KnownBugDevices, AHostWhoseClockStoodStillWritesNothingOld) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
 }
 
+/// The old outputs that a primary writes as it wakes from a pause of its whole machine.
+std::ptrdiff_t old_writes_after_a_pause(int seed, bool is_cut_off) {
+  Line line(seed, kPeriod / 20);
+  line.world.run_for(kPeriod * seed / 12);
+  if (is_cut_off) line.world.cut(line.world.around(bit(0)), 2s);
+  line.world.host(0).set_drift(-0.999);
+  line.world.host(0).freeze(1s);
+  line.world.run_for(1s - 200us);
+  line.device(kValve).log.clear();
+  line.world.host(0).set_drift(0);
+  line.world.run_for(2 * kPeriod);
+  const auto old = std::ranges::count(line.device(kValve).log, 0, &StockDevice::Write::host);
+  take_step_back(line);
+  return old;
+}
+
+TEST(PausedMachine, WritesAtMostOneRoundIfItHearsItsSuccessor) {
+  std::ptrdiff_t most_if_cut_off = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    EXPECT_LE(old_writes_after_a_pause(seed, false), 1) << "seed " << seed;
+    most_if_cut_off = std::max(most_if_cut_off, old_writes_after_a_pause(seed, true));
+  }
+  EXPECT_GT(most_if_cut_off, 1) << "the pause has not stopped its clock";
+}
+
 // device-without-a-watchdog-stays-on.md
 TEST(KnownBugDevices, TwoDeathsLeaveNoOutputOn) {
   Line line;

@@ -1,5 +1,6 @@
 // TwinCAT's and CODESYS's libraries, CFC, and applications that are kept as files.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -78,12 +79,15 @@ TEST(VendorLibraries, AreHiddenByAMethodOnlyInItsOwnBlock) {
 TEST(VendorLibraries, ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed) {
   const auto copying = [](const std::string& call) {
     return "TYPE Recipe : STRUCT Dwell : TIME; END_STRUCT END_TYPE " +
-           program_of("a, b : Recipe; Word_ : UINT; Buffer : ARRAY[0..9] OF BYTE;", call);
+           program_of(
+               "a, b : Recipe; p : POINTER TO BYTE; Word_ : UINT; Buffer : ARRAY[0..9] OF BYTE;",
+               call);
   };
   EXPECT_THAT(errors_of(copying("MEMCPY(ADR(Word_), ADR(a), SIZEOF(a));")),
               HasSubstr("runs past the end of 'Word_'"));
-  EXPECT_THAT(compile_text(copying("MEMMOVE(ADR(a), ADR(Buffer), SIZEOF(a));"))->warnings(),
-              ElementsAre(HasSubstr("8 bytes of nanoseconds")));
+  EXPECT_THAT(
+      compile_text(copying("MEMMOVE(ADR(a), ADR(Buffer), SIZEOF(a)); p := ADR(b);"))->warnings(),
+      ElementsAre(HasSubstr("8 bytes of nanoseconds")));
   EXPECT_THAT(compile_text(copying("MEMCPY(ADR(b), ADR(a), SIZEOF(a));"))->warnings(), IsEmpty());
 }
 
@@ -102,6 +106,38 @@ TEST(VendorLibraries, ACopyThatFitsOnlyTheToolsBytesOfTimesGetsThose) {
   EXPECT_EQ(machine.get("b"), machine.get("a"));
   EXPECT_EQ(machine.get_all("Bytes t"), "[0, 220, 5, 0, 0, 0, 0, 0] T#99ms");
   EXPECT_THAT(machine.program().warnings(), IsEmpty());
+}
+
+/// Copies a time into a buffer with room to spare, and then does that.
+std::string copying_a_time(const std::string& then) {
+  return program_of(
+      "a : TIME := T#1500ms; b : TIME; p : POINTER TO TIME; "
+      "Buffer : ARRAY[0..2] OF UDINT := [7, 7, 7];",
+      "MEMCPY(ADR(Buffer), ADR(a), SIZEOF(a)); " + then);
+}
+
+TEST(VendorLibraries, EveryCopyOfATimeGetsTheToolsBytesIfNoPointerCouldSeeOthers) {
+  Machine machine(copying_a_time("MEMCPY(ADR(b), ADR(Buffer[0]), SIZEOF(b));"));
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("Buffer b"), "[1500, 7, 7] " + machine.get("a"));
+  EXPECT_THAT(machine.program().warnings(), IsEmpty());
+}
+
+TEST(VendorLibraries, ATimeThatIsReadBackThroughAPointerSurvives) {
+  for (const char* back :
+       {"p := ADR(Buffer); b := p^;", "p := ADR(b); MEMCPY(p, ADR(Buffer), SIZEOF(b));",
+        "p := ADR(Buffer); MEMCPY(ADR(b), p, SIZEOF(b));"}) {
+    Machine machine(copying_a_time(back));
+    EXPECT_EQ(machine.scan(), "");
+    EXPECT_EQ(machine.get("b"), machine.get("a")) << back;
+  }
+}
+
+// memcpy-of-a-time.md
+TEST(KnownBugVendorLibraries, ACopyOfATimeGetsTheToolsBytesBesideAPointerToOne) {
+  Machine machine(copying_a_time("p := ADR(b);"));
+  machine.scan();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("Buffer[0]"), "1500"), "1500000000");
 }
 
 TEST(ConstantInOut, TakesATextOfAnyLength) {

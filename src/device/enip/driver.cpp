@@ -23,6 +23,12 @@ constexpr int kSafePackets = 2;
 /// Under one scan's lease it sends at most this many packets more than that has whole RPIs.
 constexpr int kMostEarlyPackets = 3;
 constexpr int kInputsPerWatchdog = 3;
+/// With a shorter `watchdog`, a probe would gain little, and every stall would cause some.
+constexpr Duration kLeastWatchdogToProbe = 500ms;
+/// The first follows so many missing inputs, and at least that time.
+constexpr int kInputsBeforeProbe = 3;
+constexpr Duration kLeastBeforeProbe = 60ms;
+constexpr int kProbesPerWatchdog = 3;
 constexpr const char* kHasNoSession =
     "in ALARM: it has no TCP session free, so it cannot be asked whether it gets its outputs";
 
@@ -82,6 +88,8 @@ void Driver::await(device::Waits& waits) const {
   if (session_) return session_->await(waits);
   proof_.await(waits);
   if (calls_roll()) roll_call_->await(waits);
+  if (probe_) probe_->await(waits);
+  if (link_ && !probe_ && link_->probe_at != kNever) waits.at_leisure(link_->probe_at);
   if (!link_ && inherited_.consumer == 0) return waits.at_leisure(paused_until_, haste_);
   waits.until(link_ ? std::min({next_packet_at(), link_->fails_at, link_->announce_at})
                     : paused_until_);
@@ -132,6 +140,7 @@ void Driver::work(device::Waits& waits, Instant now) {
                      : "it takes the connection, but no inputs come to UDP port 2222");
   }
   if (calls_roll() && !call_roll(waits, now)) return;
+  if ((probe_ || now >= link_->probe_at) && !probe(waits, now)) return;
   proof_.step(waits, now);
   if (now >= link_->announce_at) {
     // An announcement can be lost, and so can an adapter. Each wait is twice the last.
@@ -210,6 +219,30 @@ bool Driver::call_roll(device::Waits& waits, Instant now) {
   return false;
 }
 
+bool Driver::probe(device::Waits& waits, Instant now) {
+  Reply reply;
+  try {
+    if (!probe_) {
+      if (!waits.take_leisure()) return true;
+      link_->probe_at = now + watchdog_ / kProbesPerWatchdog;
+      probe_.emplace(filters_, adapter_, station_->ip(), terms_, Session::Goal::open, now);
+      return true;
+    }
+    reply = probe_->step(waits, now, lease_);
+  } catch (const std::runtime_error&) {
+    // The cable may be out, which the link must ride through.
+    reply.kind = Reply::refused;
+  }
+  if (reply.kind == Reply::incomplete) return true;
+  const Duration delay = probe_ ? probe_->quickest() : Duration();
+  probe_.reset();
+  if (reply.kind != Reply::opened) return true;
+  proof_.note_starvation(now);
+  fail("it has ended its connection, as it does if it gets no outputs", now);
+  take_grant(reply.grant, delay, now);
+  return false;
+}
+
 void Driver::take_grant(const Grant& grant, Duration delay, Instant now) {
   const auto& [output_id, input_id, output_interval, input_interval, port, inputs_to] = grant;
   if (terms_.multicast && (!is_multicast(inputs_to) || inputs_to.port != kIoPort))
@@ -256,6 +289,7 @@ void Driver::link_down() {
   stations_.outbox.withdraw(*this);
   link_.reset();
   roll_call_.reset();
+  probe_.reset();
   proof_.end();
   if (station_) station_->close();
 }
@@ -307,6 +341,9 @@ void Driver::take(const Inputs& inputs, Instant came_at, Instant now) {
   if (inputs.is_idle && link_->has_had_inputs)
     throw std::runtime_error("its inputs have gone idle");
   link_->fails_at = now + watchdog_;
+  if (watchdog_ >= kLeastWatchdogToProbe && writes() && !safe_.empty() && !roll_call_ &&
+      proof_.is_proven())
+    link_->probe_at = silent_since_ + std::max(kInputsBeforeProbe * interval, kLeastBeforeProbe);
   if (inputs.is_idle) return listener_.on_state("absent: it marks its inputs as idle");
   link_->has_had_inputs = true;
   link_->readings = std::min(link_->readings + 1, kReadingsToReturn);

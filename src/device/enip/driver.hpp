@@ -82,6 +82,8 @@ class Driver final : public device::Driver, device::Row {
     int safe_packets = 0;
     /// If it is still open then, the adapter has none of the program's outputs.
     Instant clear_from = Instant::min();
+    /// If it is still silent then, the adapter is asked whether it has ended the connection.
+    Instant probe_at = kNever;
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
@@ -109,6 +111,8 @@ class Driver final : public device::Driver, device::Row {
   void take_grant(const Grant& grant, Duration delay, Instant now);
   /// False if the link has ended.
   bool call_roll(device::Waits& waits, Instant now);
+  /// False if the link has ended.
+  bool probe(device::Waits& waits, Instant now);
   /// Its inputs are known to have that `delay`.
   void link_up(const Legacy& legacy, Duration patience, Duration delay, Instant now);
   void link_down();
@@ -140,6 +144,8 @@ class Driver final : public device::Driver, device::Row {
   std::optional<Link> link_;
   /// For a link that has outputs, and whose inputs go to a group.
   std::optional<RollCall> roll_call_;
+  /// It repeats the Forward_Open of a silent link, which an adapter refuses while that is open.
+  std::optional<Session> probe_;
   Instant paused_until_ = Instant::min();
   /// Until then it tries to open a connection every RPI.
   Instant eager_until_ = Instant::min();

@@ -22,6 +22,11 @@ class Proof {
   /// For another host's that cannot be carried on. The next follows a trip, and not a start.
   void note_earlier_service() { has_connected_ = true; }
   void note_silence(Instant since, Instant now);
+  /// The adapter has ended a connection that was sent packets all the time.
+  void note_starvation(Instant now) {
+    standing_ = Standing::starved;
+    timed_out_at_ = now;
+  }
   /// The connection has ended.
   void end();
 

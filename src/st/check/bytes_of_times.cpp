@@ -84,37 +84,99 @@ class ForeignLayout {
   std::uint32_t own_ = 0;
 };
 
-}  // namespace
-
-std::optional<CopyOfTimes> check_bytes_of_times(const Expression& call, Diagnostics& diagnostics) {
-  const std::string& name = call.callee->name;
-  if (!call.callee->standard || (name != "MEMCPY" && name != "MEMMOVE" && name != "MEMCMP"))
-    return std::nullopt;
+/// What a call of MEMCPY, MEMMOVE, MEMCMP or MEMSET is given with ADR.
+struct Sides {
   int with_times = 0;
+  /// The last that holds times, and the last that does not.
   const Type* own = nullptr;
-  bool is_to_other = false;
   const Expression* other = nullptr;
+  bool is_to_other = false;
+  /// 0 unless it is constant.
   Integer length = 0;
+  bool is_copy = false;
+
+  /// Nothing unless it is a copy between a variable with times, whose layout in those tools is
+  /// known, and one without.
+  [[nodiscard]] std::optional<ForeignLayout> foreign() const {
+    ForeignLayout layout;
+    if (!is_copy || with_times != 1 || other == nullptr || !layout.add(*own, 0) ||
+        layout.steps.size() > ForeignLayout::kMostSteps || layout.size >= own->size)
+      return std::nullopt;
+    return layout;
+  }
+};
+
+bool is_call_of(const Expression& value, std::initializer_list<std::string_view> names) {
+  return value.callee != nullptr && value.callee->standard &&
+         std::ranges::count(names, value.callee->name) != 0;
+}
+
+Sides sides_of(const Expression& call) {
+  Sides sides{.is_copy = is_call_of(call, {"MEMCPY", "MEMMOVE"})};
   for (const Expression& argument : call.operands) {
     if (argument.variable->name == "n") {
-      if (argument.operands[0].is_constant()) length = argument.operands[0].value.integer;
+      if (argument.operands[0].is_constant()) sides.length = argument.operands[0].value.integer;
     } else if (const Expression* place = addressed_in(argument)) {
       if (!holds_short_time(*place->type)) {
-        other = place;
+        sides.other = place;
         continue;
       }
-      ++with_times;
-      own = place->type;
-      is_to_other = argument.variable->name == "srcAddr";
+      ++sides.with_times;
+      sides.own = place->type;
+      sides.is_to_other = argument.variable->name == "srcAddr";
     }
   }
-  if (with_times != 1) return std::nullopt;
-  if (ForeignLayout foreign; name != "MEMCMP" && other != nullptr && foreign.add(*own, 0) &&
-                             foreign.steps.size() <= ForeignLayout::kMostSteps &&
-                             foreign.size < own->size) {
-    const bool fits_only_so = other->op == Op::variable && other->type->size == foreign.size;
-    if (length == foreign.size || (length == own->size && fits_only_so))
-      return CopyOfTimes{foreign.steps, is_to_other};
+  return sides;
+}
+
+struct WaysToTimes {
+  bool has_copies = false;
+  bool has_others = false;
+
+  void visit(const Expression& value) {
+    if (value.op == Op::call &&
+        is_call_of(value, {"MEMCPY", "MEMMOVE", "MEMCMP", "MEMSET", kCopyOfTimes})) {
+      const Sides sides = sides_of(value);
+      const bool is_left = sides.foreign() && sides.length == sides.own->size;
+      has_copies = has_copies || is_left;
+      if (is_left || sides.with_times == 2 || is_call_of(value, {"MEMSET", kCopyOfTimes})) return;
+    }
+    // No code can rely on the bytes of an instance, and a reference leads only to its own type.
+    const bool gives_address = value.op == Op::address && !value.type->is_reference();
+    const bool follows = value.op == Op::dereference && !value.operands[0].type->is_reference();
+    const Type& target = gives_address ? *value.operands[0].type : *value.type;
+    if ((gives_address || follows) && !target.is(Kind::block) && holds_short_time(target))
+      has_others = true;
+    for (const Expression& operand : value.operands) visit(operand);
+  }
+};
+
+}  // namespace
+
+bool only_copies_see_times(const Module& module) {
+  WaysToTimes ways;
+  for (const Pou* pou : module.call_order) {
+    if (!pou->standard)
+      for_each_operand(pou->body, [&](const Expression& each) { ways.visit(each); });
+  }
+  return ways.has_copies && !ways.has_others;
+}
+
+std::optional<CopyOfTimes> check_bytes_of_times(const Expression& call, bool converts_all,
+                                                Diagnostics& diagnostics) {
+  if (!is_call_of(call, {"MEMCPY", "MEMMOVE", "MEMCMP"})) return std::nullopt;
+  const std::string& name = call.callee->name;
+  const Sides sides = sides_of(call);
+  if (sides.with_times != 1) return std::nullopt;
+  const Expression* const other = sides.other;
+  const Integer length = sides.length;
+  if (const std::optional<ForeignLayout> foreign = sides.foreign()) {
+    const bool is_whole = other->op == Op::variable;
+    const bool fits = !is_whole || other->type->size >= foreign->size;
+    const bool fits_only_so = is_whole && other->type->size == foreign->size;
+    if (length == foreign->size ||
+        (length == sides.own->size && (fits_only_so || (fits && converts_all))))
+      return CopyOfTimes{foreign->steps, sides.is_to_other};
   }
   constexpr std::string_view kWay =
       "a time has 8 bytes of nanoseconds here; convert it to a UDINT first, as with TIME_TO_UDINT";

@@ -258,7 +258,8 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
   Expression result = bind_call(callee, std::move(instance), arguments, position);
   note_call(result, callee);
   if (dialect_.rules < Level::k0_9) return result;
-  const std::optional<CopyOfTimes> copy = check_bytes_of_times(result, diagnostics_);
+  const std::optional<CopyOfTimes> copy = check_bytes_of_times(
+      result, counter_needs_ != nullptr && counter_needs_->converts_all_times, diagnostics_);
   return copy ? copy_times(std::move(result), *copy) : result;
 }
 

@@ -19,6 +19,8 @@ struct CounterNeeds {
   std::set<Position> words;
   /// By its declaration, the characters of the longest text that a constant VAR_IN_OUT is given.
   std::map<Position, std::uint32_t> characters;
+  /// See only_copies_see_times.
+  bool converts_all_times = false;
 
   bool operator==(const CounterNeeds&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/suggest.hpp"
+#include "st/check/bytes_of_times.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/gap_finder.hpp"
 #include "st/check/operations.hpp"
@@ -194,6 +195,8 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   for (const Area area : {Area::input, Area::output, Area::memory}) check_overlaps(area);
   read_shared_outputs();
   diagnostics_.throw_if_any();
+  if (dialect_.rules >= Level::k0_9 && counter_needs_ != nullptr && only_copies_see_times(module_))
+    counter_needs_->converts_all_times = true;
 }
 
 Checker::Definition& Checker::define(syntax::Name name) {

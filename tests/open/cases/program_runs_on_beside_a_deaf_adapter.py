@@ -12,6 +12,8 @@ from cabinet_plant import CONTROL, Plant, adapter, controller, give_up, ip_of, v
 with Plant(controller() + adapter(0, 'watchdog = "1s"', status=False), "e") as p:
     p.up()
     p.runs(0) or give_up("the adapter does not run")
+    # So nothing shows whether a new connection's outputs arrive.
+    p.set(0, stuck=True)
     p.drop(
         "ip daddr %s udp dport 2222" % ip_of(0),
         *["ip saddr %s udp dport 2222" % ip_of(0)] * CONTROL

@@ -975,13 +975,14 @@ class Adapter(Device):
     scanners.
 
     Those share one stream of inputs, which goes on while any of them is open. Settings: mute (it
-    sends no inputs).
+    sends no inputs), stuck (its status always says "run").
     """
 
     def __init__(self, k, address=None):
         super().__init__(k)
         self.ip = address or self.ip
         self.links, self.streams, self.mute, self.runs = [], {}, False, False
+        self.stuck = False
         self.udp = socket.socket(type=socket.SOCK_DGRAM)
         self.udp.bind((self.ip, 2222))
         self.udp.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_LOOP, 0)
@@ -999,7 +1000,7 @@ class Adapter(Device):
         command, context, data = held[0], bytes(held[12:24]), bytes(held[24:size])
         del held[:size]
         if command == 0x63:
-            status = 0x61 if self.runs else 0x71 if self.links else 0x30
+            status = 0x61 if self.runs or self.stuck else 0x71 if self.links else 0x30
             item = struct.pack("<H16xHHHBBHI5pB", 1, 65000, 12, 7, 2, 1, status, 1, b"mock", 3)
             data = struct.pack("<HHH", 1, 0x0C, len(item)) + item
         elif command == 0x6F:
