@@ -8,7 +8,7 @@ from deploy.test_behind import AlarmCase
 from plant_case import PATIENCE_SECONDS, own_network
 
 
-class OldDesksTest(AlarmCase):
+class OldDesksCase(AlarmCase):
     """`steady` begins on host a alone, and ends on d, e and f, which the first desk lacks."""
 
     def copy_desk(self):
@@ -46,6 +46,8 @@ class OldDesksTest(AlarmCase):
         self.wait_for(lambda: set(self.hosts_of_copies("steady")) == set("def"), "the move")
         self.wait_for_state("protected")
 
+
+class OldDesksTest(OldDesksCase):
     def call_c(self, method, path):
         token = (self.folder / "keys/operate.token").read_text().strip()
         host = http.client.HTTPConnection(f"{own_network(self.folder)}3:4100", timeout=100)
