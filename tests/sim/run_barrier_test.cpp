@@ -251,6 +251,29 @@ TEST(RunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
   EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#600ms", 32000), 0);
 }
 
+TEST(RunBarrier, NoRestartBringsBackAPressThatARunBeganWith) {
+  const Programs programs = compile(
+      "TASK T(CONTINUOUS := TRUE, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1600);");
+  const st::Program& program = *programs[0].program;
+  constexpr std::uint32_t kBit = 30;
+  const auto press = [&](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = 1;
+    const std::uint32_t first = 8 * program.find_tag("A.Wrong").region.offset;
+    request.presses = {{.bit = first + kBit, .value = 1, .momentary = 1}};
+  };
+  Line line(programs, 1);
+  std::optional<Outcome> outcome;
+  line.host(line.world.primary(0).value())
+      .submit({0, press, 3s, [&](Outcome end, const Request& /*request*/) { outcome = end; }});
+  for (int look = 0; look < 60; ++look) {
+    Bytes restarted = *programs[0].initial_image;
+    st::warm_restart(program, program).apply(line.read(false), restarted, nullptr);
+    EXPECT_EQ(line.value("A.Wrong", restarted) >> kBit, 0) << look;
+  }
+  EXPECT_EQ(outcome, Outcome::done);
+}
+
 TEST(RunBarrier, NoPowerCutUndoesAWriteInTheMiddleOfARun) {
   const Programs programs = compile(
       "TASK T(INTERVAL := T#20s, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1000000);");
