@@ -914,6 +914,7 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `OneStation` no longer looks for an `ACK-RTA` frame of the controller's | Not yet checked. The answer is now the only receipt, and the test still needs that |
 | `MuteHost`, `LongSetup` and `PausingAdapter` are ordinary tests | Not yet checked. Each assertion is the same. The first makes four cuts, which all must hold, where it made up to twelve to find one that did not |
 | `Pings` counts the pings that the two other hosts send, and no longer all that the adapters get | Not yet checked. The primary's own pings would have made its share of connections look smaller |
+| `lossy_cable_at_the_devices_moves_the_controller.py` leaves out takeovers, and a move back for each | Not yet checked. A stall causes those, and the bug's moves are handovers. The limit is the same |
 | Both adapters of `Overheard` have `multicast` | As strict for multicast. That line no longer mixes the two kinds, which `RollCall` now does |
 | The simulated station stores a wide mask, where it had a mask of all ones | As strict. `NarrowMask` covers the other case |
 | `spec/periods` waits for the end of the leases that a copy has followed | As strict: its assertions are unchanged |

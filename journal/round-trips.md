@@ -35,6 +35,11 @@ So the primary serves the successor only once the removed one has had its safe v
 
 A filter on `lo` would touch all of a machine's local traffic, and needs rights that a drill may lack. So each frame has its own call there. Devices beyond a card keep their batches. The cost on loopback was not measured.
 
+## The soak
+
+`tests/open/cases/stock_devices_agree_with_vplc.py` draws queues, losses, cuts, deaths, drains, stops, reboots and re-added devices from a seed, beside a second scanner. It judges vplc's word by what mock devices have had.
+CI runs one round of nine faults. `SEED` and `ROUNDS` give others. It counts no latched pulses, and its queues come at once and do not grow.
+
 ## What a soak with no standby flagged
 
 A soak with `standbys = 0` flagged outputs that went back or were old, and wrong counts of pulses. Release 0.8.0 gives all three too, and the checker was at fault.

@@ -168,7 +168,7 @@ TEST(AdapterPaths, ThreadsThatStallInTurnTripNothing) {
 
 TEST(AdapterPaths, AThreadThatIsAlwaysLateKeepsItsController) {
   Line line = line_of_adapters(1, kMovingAddress);
-  line.device(0).orders_late_by = kPeriod * 9 / 10;
+  line.device(0).orders_late_by = kPeriod * 21 / 20;
   EXPECT_EQ(moves_during(line, 5s), 0);
 }
 

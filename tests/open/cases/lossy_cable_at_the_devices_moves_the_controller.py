@@ -27,8 +27,7 @@ with Plant(controller() + "".join(modbus(k, 'watchdog = "1s"') for k in range(8)
             primaries.append(primary)
         return len(primaries) > 3
 
-    verdict(
-        wait(has_moved_thrice, 30, 0.3),
-        "a controller that stays",
-        "%d moves" % (len(primaries) - 1),
-    )
+    wait(has_moved_thrice, 30, 0.3)
+    # A stall of a shared machine causes a takeover, and a move back.
+    moves = len(primaries) - 1 - 2 * p.cli("events", "--each").stdout.count(" takeover ")
+    verdict(moves >= 3, "a controller that stays", "%d moves" % moves)
