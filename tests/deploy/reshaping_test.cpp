@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "deploy/plan/overload.hpp"
 #include "deploy/plan/sharing.hpp"
 #include "deploy/revision/layout.hpp"
 
@@ -316,6 +317,30 @@ TEST_F(FixedSeats, AControllerThatGivesUpItsStandbysStaysOnItsUsualPrimary) {
   begin(describe("abc", 1, "hosts = ['c', 'a', 'b']"));
   change_to(describe("abc", 1, "standbys = 0"));
   EXPECT_THAT(seats(), ElementsAre("c"));
+}
+
+TEST_F(Reshape, AFasterControllerMayNotJoinAThreadWhoseScansAreLongerThanItsPeriod) {
+  const auto controller = [](std::string_view name, std::string_view keys, int port) {
+    return fmt::format(
+        "[[controller]]\nname = '{}'\nprogram = 'x.st'\n{}\n"
+        "[[controller.segment]]\naddress = '127.0.1.1:{}'\ncouplers = '1/1'\n",
+        name, keys, port);
+  };
+  const std::string slow =
+      describe("abcdef", 0) +
+      controller("slow", "period = '2s'\nscan_cost = '500ms'\nhosts = ['a', 'b', 'c']", 4200);
+  const auto flaws_beside_it = [&](std::string_view keys) {
+    placements_.clear();
+    begin(slow);
+    const plant::Plant before = plant_;
+    change_to(slow + controller("fast", keys, 4201));
+    EXPECT_THAT(new_flaws(plant_, plant_), IsEmpty());
+    return new_flaws(before, plant_);
+  };
+  EXPECT_THAT(flaws_beside_it("period = '40ms'\nhosts = ['a', 'b', 'c']"),
+              ElementsAre(testing::HasSubstr("a scan of slow takes 500.00ms, and holds up fast")));
+  EXPECT_THAT(flaws_beside_it("period = '40ms'\nhosts = ['d', 'e', 'f']"), IsEmpty());
+  EXPECT_THAT(flaws_beside_it("period = '1500ms'\nhosts = ['a', 'b', 'c']"), IsEmpty());
 }
 
 }  // namespace

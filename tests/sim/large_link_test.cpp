@@ -203,8 +203,12 @@ TEST(Links, StayValidOnAHostThatHasMissedTheirSendersMove) {
     World& world = plant.world;
     auto outdated = std::make_shared<plant::Plant>(*world.layout());
     outdated->controllers[0].seats = {5, 4};
+    world.excuse_deadlines();
+    plant.host(3).crash();
     plant.host(3).adopt(outdated);
-    plant.run_periods(10);
+    plant.host(3).start();
+    ASSERT_TRUE(world.run_until([&] { return world.all_at_home(); }, 20s));
+    world.run_for(2s);
     dies ? plant.host(1).crash() : plant.host(1).set_presence(replica::Presence::draining);
     ASSERT_TRUE(world.run_until([&] { return world.primary(1) == 3U; }, 2s));
     const auto lapses = [&] { return world.status(1).silent_feeds != 0; };

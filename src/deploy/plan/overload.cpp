@@ -41,6 +41,11 @@ std::vector<std::string> new_flaws(const plant::Plant& from, const plant::Plant&
   for (std::string& need : plant::needs_of_a_third_host(to)) {
     if (std::ranges::count(known, need) == 0) lines.push_back(std::move(need));
   }
+  // A running controller keeps its thread, so a faster one can come to share that.
+  const std::map<std::string, std::string> blocking = plant::blocking_scans(from);
+  for (auto& [name, line] : plant::blocking_scans(to)) {
+    if (!blocking.contains(name)) lines.push_back(std::move(line));
+  }
   return lines;
 }
 

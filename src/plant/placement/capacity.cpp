@@ -87,12 +87,9 @@ void assess_hosts(const Plant& plant, const std::vector<HostForecast>& hosts, As
   }
 }
 
-void assess_controllers(const Plant& plant, std::span<const Duration> longest_scans,
-                        Assessment& result) {
-  std::vector<std::string_view> alone;
-  std::vector<std::string_view> no_spare;
-  std::vector<std::string_view> one_rack;
-  // By host and lane. A lane runs each scan to its end.
+/// By controller, the one with the shortest period that shares a lane with it, or else itself.
+std::vector<const Controller*> fastest_mates(const Plant& plant) {
+  // By host and lane.
   std::map<std::pair<std::uint32_t, std::uint32_t>, const Controller*> fastest;
   for (const Controller& each : plant.controllers) {
     for (const std::uint32_t host : each.seats) {
@@ -100,6 +97,31 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
       if (known == nullptr || each.period < known->period) known = &each;
     }
   }
+  std::vector<const Controller*> mates;
+  for (const Controller& each : plant.controllers) {
+    const Controller*& mate = mates.emplace_back(&each);
+    for (const std::uint32_t host : each.seats) {
+      const Controller* other = fastest.at({host, lane_of(plant.hosts[host], each)});
+      if (other->period < mate->period) mate = other;
+    }
+  }
+  return mates;
+}
+
+/// A lane runs each scan to its end.
+std::string hold_up(const Controller& slow, Duration scan, const Controller& fast) {
+  return fmt::format(
+      "a scan of {} takes {:.2f}ms, and holds up {}, whose period is {}. "
+      "Shorten it, or give the two different `hosts`",
+      slow.name, to_ms(scan), fast.name, format_duration(fast.period));
+}
+
+void assess_controllers(const Plant& plant, std::span<const Duration> longest_scans,
+                        Assessment& result) {
+  std::vector<std::string_view> alone;
+  std::vector<std::string_view> no_spare;
+  std::vector<std::string_view> one_rack;
+  const std::vector<const Controller*> mates = fastest_mates(plant);
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
     const Controller& each = plant.controllers[index];
     const Duration scan =
@@ -116,18 +138,9 @@ void assess_controllers(const Plant& plant, std::span<const Duration> longest_sc
                                  "can use. Lengthen its period, 'rpi' or 'poll', or split it",
                                  each.name, 100 * devices));
     }
-    const Controller* mate = &each;
-    for (const std::uint32_t host : each.seats) {
-      const Controller* other = fastest.at({host, lane_of(plant.hosts[host], each)});
-      if (other->period < mate->period) mate = other;
-    }
-    if (mate != &each && 2 * scan > mate->period) {
+    if (const Controller* mate = mates[index]; mate != &each && 2 * scan > mate->period)
       (scan > mate->period ? result.overloads : result.warnings)
-          .push_back(
-              fmt::format("a scan of {} takes {:.2f}ms, and holds up {}, whose period is {}. "
-                          "Shorten it, or give the two different `hosts`",
-                          each.name, to_ms(scan), mate->name, format_duration(mate->period)));
-    }
+          .push_back(hold_up(each, scan, *mate));
     // With no couplers, only a third host can tell a standby that it may take over.
     const bool needs_three = each.stop_on_standby_loss || each.io.segments.empty();
     const auto keepers = std::ranges::count_if(
@@ -227,6 +240,17 @@ std::vector<HostForecast> forecast(const Plant& plant) {
     }
   }
   return hosts;
+}
+
+std::map<std::string, std::string> blocking_scans(const Plant& plant) {
+  std::map<std::string, std::string> lines;
+  const std::vector<const Controller*> mates = fastest_mates(plant);
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const Controller& each = plant.controllers[index];
+    if (mates[index] != &each && each.scan_cost > mates[index]->period)
+      lines[each.name] = hold_up(each, each.scan_cost, *mates[index]);
+  }
+  return lines;
 }
 
 std::string_view how_to_relieve(const Plant& plant, std::size_t host) {

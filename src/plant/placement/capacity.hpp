@@ -56,6 +56,10 @@ std::vector<HostForecast> forecast(const Plant& plant);
 /// Only HostForecast::usual, which takes a fifth of the time.
 std::vector<Usage> usual_usage(const Plant& plant);
 
+/// By name, the controllers whose `scan_cost` is longer than the period of another on their lane,
+/// each with a line that says so.
+std::map<std::string, std::string> blocking_scans(const Plant& plant);
+
 /// What to add to a line that says that this host has too much to do. It may be empty.
 std::string_view how_to_relieve(const Plant& plant, std::size_t host);
 
