@@ -11,7 +11,7 @@ Every test of health was short, and so is the last fragment of most transfers. S
 | Who sees it | What | Does |
 |---|---|---|
 | A primary | A copy asks for the same fragments of a fill for 500 ms | Shuns it, and fills another |
-| A primary | Both standbys ask three times for the same fragments of a record | Gives way. In the simulator no coupler trips |
+| A primary | Both standbys ask three times for the same fragments of a record | Gives way, unless its lane recovers or the network is crowded. In the simulator no coupler trips |
 | A link's receiver | It hears its sender for 500 ms, and gets nothing new | Shuns its own seat, and so hands over |
 
 ## What failed at first

@@ -173,9 +173,11 @@ const wire::Pieces& Intake::pieces() {
 bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived) {
   if (values.ticket != ticket_) return true;
   if (values.is_only_a_sign()) {
-    note_heard_in_vain(arrived);
+    // Values that it has turned away did arrive.
+    if (values_came_at_ < arrived - patience_with_transfer() / 2) note_heard_in_vain(arrived);
     return true;
   }
+  values_came_at_ = arrived;
   const std::size_t room = std::max<std::size_t>(fragments_.size() / wire::kMostBlocksBytes, 1);
   if (values.fragment >= values.fragments ||
       values.fragments > std::min(room, wire::kMostLinkFragments) ||

@@ -124,6 +124,7 @@ class Intake {
   /// The sender's seat that it acknowledges to, and when it last heard a primary with no relay.
   SeatIndex source_ = 0;
   Instant heard_straight_at_ = Instant::min();
+  Instant values_came_at_ = Instant::min();
   /// The first and the last word of the sender in a series that has brought nothing new.
   Instant in_vain_since_ = kNever;
   Instant in_vain_until_ = Instant::min();

@@ -741,7 +741,7 @@ Turn Primary::on_ack(const wire::Ack& ack, Instant arrived) {
   if (timed_from_ != kNever && group_.holders() > 0) {
     copy_.context.services.recovery.note_wait(arrived - std::exchange(timed_from_, kNever));
   }
-  if (sends_no_full_packets()) return Turn::give_way;
+  if (sends_no_full_packets(arrived)) return Turn::give_way;
   const Turn turn = proceed(arrived);
   const bool offers = turn == Turn::stay && succession_.on_ack(ack, arrived) && may_offer(arrived);
   return offers ? Turn::offer : turn;
@@ -750,8 +750,11 @@ Turn Primary::on_ack(const wire::Ack& ack, Instant arrived) {
 /// Both standbys get only the short end of the record, however often the rest is repeated. So the
 /// fault is this host's. Its claim would win, since that is short too, and it could then neither
 /// fill a standby nor send large frames.
-bool Primary::sends_no_full_packets() const {
-  return group_.size() > 1 && group_.standby(0).asks_in_vain() && group_.standby(1).asks_in_vain();
+bool Primary::sends_no_full_packets(Instant now) const {
+  if (group_.size() < 2 || !group_.standby(0).asks_in_vain() || !group_.standby(1).asks_in_vain())
+    return false;
+  // Answers that have waited in a queue ask for fragments that are on their way.
+  return !copy_.context.recovers(now) && !copy_.context.services.crowding.is_on(now);
 }
 
 /// If the field has a scan that no standby has acknowledged, a standby is alive and will miss the

@@ -57,7 +57,7 @@ class Primary {
   [[nodiscard]] bool awaits_standby() const;
   [[nodiscard]] bool has_no_able_standby() const;
   void judge_standbys(Instant now);
-  [[nodiscard]] bool sends_no_full_packets() const;
+  [[nodiscard]] bool sends_no_full_packets(Instant now) const;
   void go_on_waiting(Turn turn);
   [[nodiscard]] Instant waits_since() const;
   /// Whether the couplers may be sent safe, though it awaits a standby.
