@@ -9,8 +9,12 @@ namespace {
 
 /// Shorter runs of zeros are stored.
 constexpr std::size_t kZeroRunBytes = 256;
-/// No program's image comes near it, with all that links add.
-constexpr std::size_t kLargestSparseImage = 32U << 20;
+
+/// So that a small file cannot ask for any amount of memory. A real ledger allows every image.
+bool may_be_sparse(std::size_t image_bytes, const Record& record) {
+  constexpr std::size_t kMostPerLedgerByte = 2048;
+  return image_bytes <= kMostPerLedgerByte * record.ledger.size();
+}
 
 std::vector<Region> parts_between_zeros(ByteView image) {
   static constexpr std::array<std::uint8_t, kZeroRunBytes> kZeros{};
@@ -53,7 +57,7 @@ Record whole_record(std::uint32_t controller, const Entry& entry, Level level, B
 
 Record without_zeros(Record whole, Level level, Bytes& scratch) {
   const ByteView image = whole.bytes;
-  if (level < Level::k0_9 || image.size() > kLargestSparseImage) return whole;
+  if (level < Level::k0_9 || !may_be_sparse(image.size(), whole)) return whole;
   const std::vector<Region> parts = parts_between_zeros(image);
   std::size_t bytes = 0;
   for (const Region part : parts) bytes += part.size;
@@ -68,7 +72,7 @@ Record without_zeros(Record whole, Level level, Bytes& scratch) {
 }
 
 bool take_whole(const Record& record, Entry& entry) {
-  if (record.image_bytes > kLargestSparseImage) return false;
+  if (!may_be_sparse(record.image_bytes, record)) return false;
   entry.layout.assign(record.layout.begin(), record.layout.end());
   entry.ledger_record.assign(record.ledger.begin(), record.ledger.end());
   entry.stored_bytes = record.size();

@@ -53,7 +53,7 @@ bool is_final(const Log& log, std::uint32_t controller) {
 }
 
 TEST(SparseImage, TakesNoRoomForItsZerosOnceEveryHostCanReadThat) {
-  Bytes image(100'001);
+  Bytes image(st::kMaxImageBytes + 1);
   image.front() = image[50'000] = image.back() = 7;
   for (const Level level : {Level::k0_8, Level::k0_9}) {
     MemoryDisk disk;
