@@ -74,5 +74,7 @@ The turns do explain the takeovers, which were [regroups that the drill miscount
 | a138d115 | Some forty tests of the Modbus driver, with the sanitizers | A thread's time of rest overflowed if its next step was due at once |
 | a138d115 | A drill of 9,000 adapters on a machine that stalled badly | Its verdict was "broken". [Not traced](bugs/thousands-of-adapters-overload-a-machine.md) |
 | 652dda95, on another machine | `OldCommands.test_only_their_stops_count` | [The hosts overtook a deploy](bugs/hosts-overtake-a-deploy.md) |
+| d1bc850d, seeds 1000 to 1300 of each family | `overlap` 1073 missed a deadline, as it does with 0.8.0 | Two hosts of three stalled together |
+| The same | `rubato` 1085 gave `wrong_time` | A false finding. The check of pace began at a frame that the network had held up for 97 ms |
 
-Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. That is not mended.
+Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. It now starts only one whose run began from a scan with forces.
