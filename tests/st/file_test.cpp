@@ -96,7 +96,7 @@ TEST_F(Files, ACacheThatTakesNothingKeepsNoProgramFromRunning) {
     const std::string text = program_of("n : SINT;", fmt::format("n := n + {};", step));
     auto built = compile_text(text, refusing);
     EXPECT_EQ(step_of(*built), step);
-    const std::string library = read_file(built->machine_code().library, kMaxLibraryBytes);
+    std::string library = read_file(built->machine_code().library, kMaxLibraryBytes);
     built.reset();
     CompileOptions shipped = refusing;
     shipped.code_source = [&](const std::string&) { return library; };
