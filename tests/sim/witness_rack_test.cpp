@@ -316,5 +316,18 @@ TEST(Rack, AStandbyLeavesItsPrimarysRackSoonAfterAnotherIsBack) {
   EXPECT_EQ(plant.world.standby(0), 1U);
 }
 
+TEST(WitnessRack, OneIsTakenThoughEachSpareSharesARackWithACopy) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Scenario plant({.hosts = 5, .standbys = 2, .couplers = 1, .period = 10ms, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    plant.machine().set_power(0, false);
+    plant.run_periods(2.5);
+    plant.host(0).crash();
+    plant.run_periods(10);
+    plant.machine().set_power(0, true);
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.healthy(0); }, 3s)) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -397,7 +397,8 @@ SeatIndex Samples::best_witness(const StandbySeats& members) const {
                       for_good && spec.seats[seat].usual, seat == members[1],
                       for_good ? 0 : ~witnesses_[seat].asked,
                       shares_rack(seat, spec.seat) || shares_rack(seat, members[0]),
-                      shares_rack(seat, members[1]));
+                      // Beside couplers, one in the primary's rack may not be taken at all.
+                      !for_good && shares_rack(seat, spec.seat), shares_rack(seat, members[1]));
   };
   SeatIndex best = wire::kNoSeat;
   for (const SeatIndex seat : Bits(witness_seats())) {
