@@ -35,6 +35,14 @@ class FullDiskTest(PlantCase):
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
         self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
 
+    def test_a_stop_that_no_disk_has_says_so(self):
+        for host in self.hosts.values():
+            resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        self.wait_for(lambda: str(self.status()["hosts"]).count("refuses writes") >= 3, "alarms")
+        done = self.run_vplc("stop", self.plant, "line", statuses=(3,))
+        self.assertIn("Its outputs are at their safe values. NO DISK has", done.stdout)
+        self.run_vplc("start", self.plant, "line")
+
     def test_a_resume_says_that_disks_refuse_writes(self):
         # So that host1 has a newer state than host2.
         self.interrupt(self.hosts.pop("host2"))
