@@ -15,8 +15,10 @@ namespace vplc::stream {
 class ModbusFeed {
  public:
   /// It has the map of `plant`, and looks for the controllers where `source` has them. Throws
-  /// InputError if the plant's token cannot be read.
-  ModbusFeed(std::shared_ptr<const plant::Plant> plant, PlantSource source);
+  /// InputError if the plant's token cannot be read. A slow controller's first sample takes a
+  /// period, so the feed of the `former` map, if any, answers for its tags until then.
+  ModbusFeed(std::shared_ptr<const plant::Plant> plant, PlantSource source,
+             std::shared_ptr<ModbusFeed> former);
 
   /// Goes on with that plant if it has the same map. Otherwise it needs another feed.
   bool follow(std::shared_ptr<const plant::Plant> plant);
@@ -44,6 +46,8 @@ class ModbusFeed {
   };
 
   void publish(const std::vector<std::uint32_t>& changed);
+  /// With `mutex_`. Those slots with the former feed's tags, if that is to answer for them.
+  [[nodiscard]] std::optional<std::vector<Slot>> in_former(std::vector<Slot> slots) const;
 
   ModbusMap map_;
   std::uint64_t digest_;
@@ -56,6 +60,11 @@ class ModbusFeed {
   std::vector<Source> sources_;
   std::vector<Reading> readings_;
   MapEdition newest_map_;
+  /// Null once every tag has come here.
+  std::shared_ptr<ModbusFeed> former_;
+  /// When each of the two last answered. The other's next answer must not be older than that.
+  Instant own_read_at_ = Instant::min();
+  Instant former_read_at_ = Instant::min();
   /// By a panel's address, of which some share a place.
   std::array<Instant, 256> written_at_{};
   std::jthread thread_;

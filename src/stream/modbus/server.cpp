@@ -137,7 +137,8 @@ std::shared_ptr<ModbusFeed> ModbusServer::feed(std::shared_ptr<const plant::Plan
   const std::scoped_lock lock(mutex_);
   if (!feed_ || !feed_->follow(plant)) {
     const auto in_effect = [description = description_] { return description().plant; };
-    outdated = std::exchange(feed_, std::make_shared<ModbusFeed>(std::move(plant), in_effect));
+    outdated =
+        std::exchange(feed_, std::make_shared<ModbusFeed>(std::move(plant), in_effect, feed_));
   }
   feed_used_at_ = os::now();
   return feed_;

@@ -1,5 +1,5 @@
-"""A panel polls a controller with a period of 3 s ten times a second. Deploys change only the
-program of another controller. With --control there is no deploy.
+"""A panel polls a controller with a period of 3 s ten times a second. Deploys change the
+program of another controller, and the last two add to the map. With --control there is no deploy.
 """
 
 import threading
@@ -20,13 +20,13 @@ def main(vplc, control):
     )
     with Plant(vplc, body, {"p.st": PROGRAM % "", "q.st": PROGRAM % ""}) as plant:
         plant.up(60)
-        panel, waits, over = Panel(plant, "a", 9), [], threading.Event()
+        panel, waits, values, over = Panel(plant, "a", 9), [], [], threading.Event()
         wait(lambda: isinstance(panel.registers(0), list), 9) or give_up("no value came")
 
         def poll():
             while not over.wait(0.1):
                 began = time.monotonic()
-                panel.registers(0)
+                values.append(panel.registers(0))
                 waits.append(time.monotonic() - began)
 
         poller = threading.Thread(target=poll, daemon=True)
@@ -34,13 +34,19 @@ def main(vplc, control):
         for turn in range(1, 4):
             seen = plant.read("a", "N")  # This ends just after a scan.
             plant.put("q.st", PROGRAM % "".join("V%d : INT;" % at for at in range(turn)))
+            if turn > 1:
+                body += expose("other.V%d" % (turn - 1), register=turn, as_="INT")
+                plant.describe(body)
             if not seen or not control and plant.cli("deploy").returncode:
                 give_up("the read or the deploy failed")
         time.sleep(3)
         over.set()
         poller.join()
+        counts = [each for each in values if isinstance(each, list)]
         return verdict(
-            max(waits) < 1, "each read within a panel's timeout of 1 s", "up to %.1f s" % max(waits)
+            max(waits) < 1 and counts == sorted(counts),
+            "each read within a panel's timeout of 1 s, and no value that goes back",
+            "up to %.1f s, and %d refusals" % (max(waits), len(values) - len(counts)),
         )
 
 
