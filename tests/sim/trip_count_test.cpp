@@ -99,5 +99,33 @@ TEST(TripsAroundATakeover, OneThatBeginsUnderAnotherPrimaryIsCounted) {
   EXPECT_EQ(plant.world.status(0).activity.trips, 1U);
 }
 
+TEST(TripsAroundATakeover, AnEarlierTripOnTheSameHostHidesNone) {
+  Scenario plant(Shape{.hosts = 2, .couplers = 1, .period = 20ms, .clients = 0});
+  World& world = plant.world;
+  world.excuse_deadlines();
+  const auto trips = [&] { return plant.host(1).status(0).activity.trips; };
+
+  // The second host counts a trip, and hands over before the coupler is back.
+  plant.host(0).set_presence(replica::Presence::draining);
+  ASSERT_TRUE(world.run_until([&] { return world.primary(0) == 1U; }, 2s));
+  world.run_for(1s);
+  for (const std::uint32_t host : {0, 1}) world.cut(world.between_host_and_field(host), 4s);
+  world.run_for(1s);
+  ASSERT_EQ(trips(), 1U);
+  plant.host(0).set_presence(replica::Presence::serving);
+  plant.host(1).set_presence(replica::Presence::draining);
+  ASSERT_TRUE(world.run_until([&] { return world.primary(0) == 0U; }, 2s));
+  plant.host(1).set_presence(replica::Presence::serving);
+  world.run_for(8s);
+  ASSERT_TRUE(world.all_healthy());
+
+  const std::uint64_t real = plant.machine().trips();
+  plant.host(1).freeze(plant.periods(10));
+  plant.host(0).crash();
+  world.run_for(2s);
+  ASSERT_EQ(plant.machine().trips(), real + 1);
+  EXPECT_GT(trips(), 1U);
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -55,8 +55,12 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   }
   if (!was_primary) {
     copy.samples.forgive();
-    copy.context.activity.end_doubt(~CouplerSet());
-    copy.context.activity.driven_couplers |= lapsing_couplers(copy);
+    Activity& activity = copy.context.activity;
+    activity.end_doubt(~CouplerSet());
+    activity.driven_couplers |= lapsing_couplers(copy);
+    // Another may have driven them since this seat last counted a trip, so the next one is new.
+    if (turn != Turn::inherit || !copy.ledger().halted())
+      activity.counted_couplers = activity.flagged_couplers = 0;
   }
   if (turn == Turn::inherit) copy.note(Milestone::handed_over);
   const Milestone stayed = copy.ready_heir != 0 ? Milestone::regrouped : Milestone::went_on_alone;
