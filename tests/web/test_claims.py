@@ -178,3 +178,17 @@ class SmallPlantTest(PageCase):
                     {unconfirmed_couplers: ['a']}].map(isClaimed));
             })""")
         self.assertEqual(claims, [True, False, False, False])
+
+    def test_a_controller_that_has_not_started_may_have_left_a_device_on(self):
+        texts = self.browser.execute_async_script("""const done = arguments[0];
+            import('./advice.js').then(({findTroubles, showAdvice}) => {
+              const list = document.getElementById('own-advice');
+              done(['starting', 'refused'].map(state => {
+                const each = {name: 'x', state, primary: null, standbys: []};
+                showAdvice(list, findTroubles({}, [each], []), {hosts: []});
+                return list.textContent;
+              }));
+            })""")
+        for text in texts:
+            self.assertIn("may still be on", text)
+            self.assertNotIn("outputs are safe", text)

@@ -5,6 +5,8 @@ const VERDICTS = [
   [(each) => each.outputs_unknown, 'The outputs of a silent device may still be on.'],
   [(each) => each.unconfirmed_couplers || each.silent_couplers, 'Some couplers have not confirmed their safe values, so their outputs may still be on.'],
   [(each) => each.state === 'unknown' && each.unasked, 'It is not known whether the outputs are safe.'],
+  // The last run may have ended with them on, and no copy has looked since.
+  [(each) => ['starting', 'refused'].includes(each.state), 'No program drives the outputs. A device with no watchdog may still be on.'],
   [() => true, 'The outputs are safe.'],
 ];
 
