@@ -883,6 +883,16 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 
 ## 0.9.0, by second readers
 
+### The page, the history, the auditor and regroups
+
+| Change | Verdict |
+|---|---|
+| `test_open_page.py` became `test_claims.py` | As strict. Each expected failure is now a demand. That of a shutdown checks only the new text |
+| `test_values_are_not_live_while_all_hosts_are_frozen`, and two texts in `test_truth.py` | Stricter, and as strict |
+| `test_a_force_says_so_if_no_other_host_has_its_event` also drops memos | As strict. Its sibling keeps the old cut, and now demands two logs |
+| The auditor demands confirmed stops, and a storm's operator starts only a run that lost forces | Stricter. In a storm only the reshaper sends stops, so the first demand is seldom put to work there |
+| A late regroup counts as provoked | It was weaker: a stall that a standby had outlived excused a regroup at any later time in that epoch. Now only a standby that has not come back does. `ThreeCopies.AStallThatTheStandbyHasOutlivedProvokesNoLaterRegroup` shows it |
+
 ### Two standbys and pings for stock devices
 
 | Change | Verdict |

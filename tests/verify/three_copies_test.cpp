@@ -95,6 +95,15 @@ TEST_F(ThreeCopies, ARegroupThatHasWaitedForItsTurnIsProvokedAllTheSame) {
   EXPECT_EQ(report.counts.unprovoked_takeovers, 0);
 }
 
+TEST_F(ThreeCopies, AStallThatTheStandbyHasOutlivedProvokesNoLaterRegroup) {
+  checker_->tell(Fault{1, "stall", "c", now_ + 5ms, now_ + 35ms, {2}});
+  beats(4);
+  beats_with(2, 100);
+  regroup();
+  beats(2);
+  EXPECT_EQ(finish().counts.unprovoked_takeovers, 1);
+}
+
 TEST_F(ThreeCopies, AFaultOnTheSecondStandbyProvokesARegroupButNoClaimLongAfter) {
   checker_->tell(Fault{1, "kill", "c", now_ + 5ms, kNever, {2}});
   regroup();

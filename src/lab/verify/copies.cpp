@@ -88,9 +88,12 @@ std::vector<std::pair<std::uint32_t, Instant>> Copies::dropouts(Instant since,
                                                                 wire::Cycle cycle) const {
   std::vector<std::pair<std::uint32_t, Instant>> found;
   for (const auto& [host, spells] : holding_) {
-    for (const Spell& spell : spells) {
-      if (spell.last >= since && spell.last_cycle < cycle) found.emplace_back(host, spell.last);
-    }
+    // Its last spell until then, since a host that has come back is no reason for a regroup.
+    const auto has_begun = [&](const Spell& spell) {
+      return spell.last >= since && spell.first_cycle < cycle;
+    };
+    const auto spell = std::find_if(spells.rbegin(), spells.rend(), has_begun);
+    if (spell != spells.rend() && spell->last_cycle < cycle) found.emplace_back(host, spell->last);
   }
   return found;
 }
