@@ -14,4 +14,9 @@
   | Both, of different cases, which the pages now tell apart | CX21, CX22, CX23, CX24, CX26, CX30, CX31 and CX33 |
   | The newer figure or list | CX7, CX14, CX25, CX27, CX28 and CX34 |
   | Both: an assumption that a fix could narrow is also a known issue | CX12 |
+- **Second reading.** A model tester that wrote none of the fix looked up all 34 in the manual again. It compared the pages with each other, and checked only the page's limit of events against the code. Thirty were settled, and it mended four:
+  - CX5: the changelog still let any missing server of five hold up no resume.
+  - CX16: the table of changes named the exception, but not the stop that it needs.
+  - CX19: the promise left out a disk that is put back with `trust_disks`.
+  - CX22: the new sentence gave a second standby to a controller with no I/O, whose third host breaks ties.
 - **Tests.** `test_it_does_not_come_back_on_after_a_shutdown` in tests/e2e/devices/test_safe_outputs.py, for CX3. The product needed no change for it.
