@@ -925,6 +925,7 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `MuteHost`, `LongSetup` and `PausingAdapter` are ordinary tests | Not yet checked. Each assertion is the same. The first makes four cuts, which all must hold, where it made up to twelve to find one that did not |
 | `Pings` counts the pings that the two other hosts send, and no longer all that the adapters get | Not yet checked. The primary's own pings would have made its share of connections look smaller |
 | `lossy_cable_at_the_devices_moves_the_controller.py` leaves out takeovers, and a move back for each | Not yet checked. A stall causes those, and the bug's moves are handovers. The limit is the same |
+| `off_device_makes_each_drain_degraded.py` leaves out a `degraded` that ends with the next scan | Not yet checked. With five plants on three CPUs, one handover in 40 showed that. The bug's spells took two to nine scans, and the former build still fails |
 | Both adapters of `Overheard` have `multicast` | As strict for multicast. That line no longer mixes the two kinds, which `RollCall` now does |
 | The simulated station stores a wide mask, where it had a mask of all ones | As strict. `NarrowMask` covers the other case |
 | `spec/periods` waits for the end of the leases that a copy has followed | As strict: its assertions are unchanged |

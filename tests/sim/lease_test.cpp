@@ -160,6 +160,20 @@ TEST(Lease, ADeviceThatIsSwitchedOnCostsNoProtection) {
   }
 }
 
+TEST(Lease, ADrainAfterALateAnswerCostsNoProtection) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Line line(seed);
+    line.device(kValve).cut_from = kAllHosts;
+    line.world.run_for(3s);
+    line.device(kMotor).hold_up = kPeriod;
+    line.world.run_for(10 * kPeriod);
+    line.world.host(0).set_presence(replica::Presence::draining);
+    const auto blames_a_seat = [&] { return line.world.status(0).cut_off != 0; };
+    EXPECT_FALSE(line.world.run_until(blames_a_seat, 1s)) << "seed " << seed;
+    EXPECT_NE(line.primary(), 0) << "seed " << seed;
+  }
+}
+
 TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {
   Line line;
   line.cut_from_devices(bit(1));

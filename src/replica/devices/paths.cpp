@@ -166,6 +166,8 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
     for (std::uint8_t& rounds : urgent_rounds_)
       rounds = orders_.has_only_adapters && rounds > 0 ? rounds - 1 : 0;
   } else if (!is_urgent) {
+    // A doubt that has passed must not count against this seat in a later handover.
+    if (has_named_itself_ && !suspects_itself()) ask(context_.other_seats());
     return;
   }
   if (is_urgent) {
@@ -231,9 +233,8 @@ void DevicePaths::ask(std::uint64_t seats) {
   for (const std::uint8_t device : Bits(devices_)) {
     if (const std::uint32_t group = orders_.devices[device].group) groups(device, group);
   }
-  // A device that is out of service says nothing of this seat, unless another reaches it.
-  const std::uint64_t named =
-      suspects_ | (at_stake() != 0 || better_ != 0 ? bit(context_.spec.seat) : 0);
+  has_named_itself_ = suspects_itself();
+  const std::uint64_t named = suspects_ | (has_named_itself_ ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(seats)) {
     context_.to_seat(seat,
                      wire::Paths{context_.spec.seat, ticket_, Step::question, asked_ & devices_,
@@ -278,7 +279,7 @@ void DevicePaths::on(const wire::Paths& message, bool has_copy) {
   if (message.step != Step::question) return take(message);
   const bool is_pressing = has_bit(message.suspects, message.seat);
   if (question_ && question_->ticket == message.ticket) {
-    if (is_pressing) heed(message);
+    heed(message);
     return answer();
   }
   question_ = message;
@@ -420,7 +421,7 @@ void DevicePaths::judge() {
   // For one that is about to trip, any other seat is worth a try.
   const bool is_at_stake = (deaf_to & valid_) != 0;
   const bool is_sure = !must_test_again();
-  const std::uint64_t was_better = std::exchange(better_, 0);
+  better_ = 0;
   cut_off_ &= ~concluded_;
   for (const SeatIndex seat : Bits(context_.other_seats())) {
     if (counts_[seat] > own && is_sure && (is_cut || !has_bit(suspects_, seat)))
@@ -437,7 +438,7 @@ void DevicePaths::judge() {
   suspects_ |= cut_off_;
   is_lame_ = is_lame_ || better_ != 0;
   // A successor must know why it gets the controller.
-  if (better_ != was_better && at_stake() == 0) ask(better_ & ~was_better);
+  if (better_ != 0 && !has_named_itself_) ask(context_.other_seats());
 }
 
 }  // namespace vplc::replica

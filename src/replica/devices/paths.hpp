@@ -55,6 +55,8 @@ class DevicePaths {
   bool has_news(const CouplerSet& silent, Instant now);
   /// Those in service that are doubted. Every test is pressing while there are any.
   [[nodiscard]] CouplerSet at_stake() const { return doubted_ & valid_ & devices_; }
+  /// A device that is out of service says nothing of this seat, unless another reaches it.
+  [[nodiscard]] bool suspects_itself() const { return at_stake() != 0 || better_ != 0; }
   /// The Modbus devices that a round must ask for, even if it takes only a sample of the others.
   [[nodiscard]] CouplerSet needing_own_test(Instant now);
   /// Whether the sample of the last round no longer covers what is at stake.
@@ -119,6 +121,8 @@ class DevicePaths {
   std::uint64_t better_ = 0;
   std::uint64_t cut_off_ = 0;
   std::uint64_t suspects_ = 0;
+  /// Its last question said that it is one too.
+  bool has_named_itself_ = false;
   std::uint64_t ousted_ = 0;
   std::uint64_t absent_ = 0;
   /// Those that lose a packet now and then.
