@@ -829,6 +829,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 | Change | Why |
 |---|---|
+| `OwnStops` and `opcua/test/write.js` demand the mark that a start names, and no longer a later date | Stricter. A start now always keeps the date of its arrival, which makes the test of `other_stop` part of the next one |
 | The simulator's auditor demands every confirmed stop of a resume that runs, beside a silent host too. A storm's operator starts a stopped controller only if its run began from a scan with forces | Both make checks strict again that second readers had found weaker. `Audit.*` shows that they can fail |
 | `DirectDevices.NeedThreeHostsOrNoStandby` expects another text for `standbys = 2` on three hosts. The simulator's histories with stock devices name their hosts by `kHosts`, and demand the same on three | They also run on four hosts with two standbys. There one allows a seventh move, since one more copy is tried, and one expects `protected` after a cut and a death |
 | `test_a_cycle_is_not_starved_by_a_panel_that_connects_for_each_write` runs the other panel in a thread, with no pause. `Values.ARepeatGivesWayToAllButACycle` became four tests | Both demanded that a repeat overwrites a write which was confirmed after its refusal, which [loses data](bugs/late-repeat-undoes-a-third-write.md). The repeat must still get through, and now the cycle too |

@@ -23,7 +23,7 @@ The primary's host sorts each write by the bits that it sets, so a structure, a 
 What had to be added against it:
 
 - **A stop that is written in a cycle** would refuse every start. From its third time it is idle, if it changes nothing. A panel's host still counts that series, since only it sees the connection. The primary counts it for all other clients.
-- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, or by the end of their own last stop if that is later. The end of that stop counts only if no other client's has come since the start arrived. So the answer to a stop names its mark and the one before it.
+- **A client's own stop** must not refuse the start that it has queued behind it. The MQTT node and `vplc-opcua` date a start by its arrival, and name the mark of their own last stop, which does not refuse it. They name none if another client's has come before that one, and since the start arrived. Dating it by the answer to that stop [failed in a stall](bugs/stall-makes-a-start-seem-new.md). So the answer to a stop names its mark and the one before it.
 - **The published status lags by up to 10 ms,** so an id that was fetched just after a stop's answer had the old mark. That answer now waits for the status.
 - **The kernel dates a request up to 20 ms late,** so a start that came just before a stop passed for later. It now counts as 20 ms older, and a stop is answered no sooner than that after its scan.
 - **An HTTP write counts as sent when it arrives.** `vplc start` goes by the connection's last answer. For writes that would refuse the first start on every idle connection after any stop.

@@ -6,6 +6,8 @@ const LONGEST_MS = 10000;
 const TICK_MS = 25;
 const TICKS = 4;
 const FREEZE_MS = 500;
+/** Ticks that are older have had a stall between them. */
+const OLDEST_TICK_MS = 2 * TICKS * TICK_MS;
 
 export class Deadlines {
   constructor() {
@@ -27,6 +29,12 @@ export class Deadlines {
     if (this.isBehind && !hasRested) return;
     this.isBehind = now - this.ticks[TICKS - 1] > FREEZE_MS;
     this.ticks = [...this.ticks.slice(1), now];
+  }
+
+  /** When a request that has just been read came, if it may have waited in a stall. Or else now. */
+  arrival() {
+    const now = performance.now();
+    return now - this.ticks[0] > OLDEST_TICK_MS ? this.ticks[0] : now;
   }
 
   /**

@@ -285,12 +285,8 @@ export class Server extends OPCUAServer {
         const { signal, wanted, end } = this.deadlines.begin(timeoutHint, channel, delayMs);
         // The audit log keeps 64 bytes of this.
         const user = `opcua ${channel.remoteAddress} ${[...login.name].slice(0, 64).join("")}`;
-        const results = await login.writer.write(nodesToWrite, {
-          token: login.token,
-          user,
-          signal,
-          wanted,
-        });
+        const terms = { token: login.token, user, signal, wanted };
+        const results = await login.writer.write(nodesToWrite, terms, this.deadlines.arrival());
         end();
         if (channel.isOpened) answer(new WriteResponse({ results }));
       },

@@ -15,7 +15,7 @@ import { isSame, shapeOf, statusOf, valueOf } from "./values.js";
 const ANY_RANK = -2;
 const SCALAR = -1;
 
-/** @typedef {{stop_value?: number, setpoint?: boolean}} Meaning */
+/** @typedef {{stop_value?: number, momentary?: boolean, setpoint?: boolean}} Meaning */
 /** @typedef {Meaning & {controller: string, tag: string, writable: boolean}} Exposed */
 /** @typedef {{epoch: number, cycle: number}} Scan */
 /** @typedef {Scan & {time: string, controller: string, changes: import("./values.js").Change[]}} Line */
@@ -28,6 +28,7 @@ export class Tag {
     this.writable = false;
     /** @type {number | undefined} The value that stops something. */
     this.stopValue = undefined;
+    this.isMomentary = false;
     /** It is declared to start and stop nothing. */
     this.isSetpoint = false;
     /** The program holds its text so. */
@@ -227,6 +228,7 @@ export class Tags {
       this.byName.set(`${each.controller}.${each.tag}`, tag);
       tag.allow(each.writable);
       tag.stopValue = each.stop_value;
+      tag.isMomentary = each.momentary === true;
       tag.isSetpoint = each.setpoint === true;
     }
   }

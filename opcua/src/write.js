@@ -43,12 +43,16 @@ export class Write {
   /**
    * Fetches its id, and changes nothing.
    * @param {number} [asked] By performance.now(). A start is refused if a stop was made after this.
+   * @param {number} [ownStop] The mark of one that does not count for that.
    * @returns {Promise<Outcome>}
    */
-  async prepare(asked = performance.now()) {
+  async prepare(asked = performance.now(), ownStop = undefined) {
     const { status, body } = await this.repeat(() => ({
       path: `${this.path}/id`,
-      headers: { "Vplc-Waited": String(Math.floor(performance.now() - asked)) },
+      headers: {
+        "Vplc-Waited": String(Math.floor(performance.now() - asked)),
+        ...(ownStop ? { "Vplc-Own-Stop": String(ownStop) } : {}),
+      },
     }));
     this.id = body.id;
     return { status: status === OUTCOME_UNKNOWN ? StatusCodes.BadNoCommunication : status, body };

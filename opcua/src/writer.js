@@ -13,6 +13,7 @@ const AT_ONCE = 64;
 const MOST_UNDER_WAY = 256;
 /** For the writes ahead of it. Those not begun by then are dropped, unless they are harmless. */
 const LONGEST_WAIT_OF_STOP_MS = 250;
+const BIT_STRINGS = new Map(Object.entries({ BYTE: 8, WORD: 16, DWORD: 32, LWORD: 64 }));
 
 /** @typedef {import("node-opcua").StatusCode} StatusCode */
 /** @typedef {import("node-opcua").WriteValue} WriteValue */
@@ -40,10 +41,21 @@ function vet({ tag, value: { attributeId, indexRange, value } }) {
   return literalOf(tag.shape, value.value, tag.isLatin1);
 }
 
+/** That is neither a stop nor a start. @param {Item} item */
+function isRelease(item) {
+  return item.tag.isMomentary && vet(item) === "FALSE";
+}
+
 /** @param {Item} item */
 function isStop(item) {
-  const literal = item.tag.stopValue === undefined ? undefined : vet(item);
-  return typeof literal === "string" && numberIn(literal) === item.tag.stopValue;
+  const { stopValue, type } = item.tag;
+  if (stopValue === undefined) return false;
+  const literal = vet(item);
+  if (typeof literal !== "string" || isRelease(item)) return false;
+  const bits = BIT_STRINGS.get(type);
+  // A bit string has the bits of a signed number of its size.
+  if (bits) return literal === String(BigInt.asUintN(bits, BigInt(stopValue)));
+  return numberIn(literal) === stopValue;
 }
 
 /** A TIME counts in ms, and an LTIME in ns. @param {string} literal */
@@ -81,7 +93,7 @@ function endInTime(ahead) {
  * @param {Item[]} items
  */
 function pass(ahead, items) {
-  const onlyStops = items.every(isStop);
+  const onlyStops = items.every((item) => isStop(item) || isRelease(item));
   for (const { dropped } of ahead) {
     dropped.starts = true;
     dropped.setpoints ||= !onlyStops;
@@ -118,10 +130,10 @@ export class Writer {
    * One that has a stop waits only for a moment.
    * @param {WriteValue[]} values
    * @param {import("./write.js").Terms} terms
+   * @param {number} [asked] When it came, by performance.now().
    */
-  async write(values, terms) {
+  async write(values, terms, asked = performance.now()) {
     const { tags } = this.feed;
-    const asked = performance.now();
     /** @type {Map<string, Item[]>} */
     const parts = new Map();
     /** @type {StatusCode[]} */
@@ -200,7 +212,7 @@ export class Writer {
       const write = new Write(this.feed.hosts, host, tag.controller.name, { ...terms, wanted });
       const leave = stops ? () => {} : await takeRoom(tag.controller);
       // One at a time, since a host passes on only a few calls for ids at once.
-      const prepared = await write.prepare(queue.stops.date(part.asked));
+      const prepared = await write.prepare(part.asked, queue.stops.markFor(part.asked));
       host = write.host;
       const made = prepared.status === StatusCodes.Good ? write.make(tag.name, literal) : prepared;
       underWay.set(tag, Promise.resolve(made).finally(leave).then(conclude));

@@ -1,5 +1,6 @@
 // How old a request counts as, after the process has stood still.
 import assert from "node:assert/strict";
+import { performance } from "node:perf_hooks";
 import { test } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { Deadlines } from "../src/deadline.js";
@@ -25,4 +26,12 @@ test("a request behind others is as old as the freeze, until all are read", asyn
     assert.ok(tries < 600);
     await sleep(50);
   }
+});
+
+test("a request that is read after a short stall came before it", async () => {
+  const deadlines = new Deadlines();
+  const before = performance.now();
+  standStill(250);
+  await sleep(1);
+  assert.ok(deadlines.arrival() <= before);
 });

@@ -79,6 +79,8 @@ function sessionWith(made, answer = async () => ({ cycle: 1 })) {
   ];
   const tags = new Map([tag("Run", 0), tag("Go", 0), tag("Slow"), tag("Mode", undefined, true)]);
   for (const name of "ABCD") tags.set(...tag(name, 0));
+  tags.set("Start", { ...tag("Start", 0)[1], isMomentary: true });
+  tags.set("Mask", { ...tag("Mask", -1)[1], type: "WORD", shape: shapeOf("WORD") });
   const call = async (_, { method, path, body, wanted, headers }) => {
     if (!wanted() || path.endsWith("Slow")) return { status: 503, body: {} };
     made.push(method === "PUT" ? `${path.split("/").pop()}=${body}` : "id");
@@ -96,7 +98,7 @@ function sessionWith(made, answer = async () => ({ cycle: 1 })) {
     new WriteValue({
       nodeId: `s=${name}`,
       attributeId: AttributeIds.Value,
-      value: { value: { dataType: "Boolean", value } },
+      value: { value: { dataType: name === "Mask" ? "UInt16" : "Boolean", value } },
     });
   return async (...pairs) =>
     (await writer.write(pairs.map(valueOf), { wanted: () => true })).map((each) => each.name);
@@ -141,29 +143,31 @@ test("the stops amid a request go together, after the values that lie between th
   );
 });
 
-test("a start behind its own stop is dated by its arrival if another stop has come", async () => {
-  const waited = [];
-  const write = sessionWith([], async (headers) => {
-    if ("Vplc-Waited" in headers) waited.push(Number(headers["Vplc-Waited"]));
-    else await sleep(110);
-    return { cycle: 1, other_stop: true };
-  });
-  await Promise.all([write(["Run", false]), write(["Go", true])]);
-  assert.ok(waited[1] >= 100);
-});
-
-test("so it is if another client's stop came just before its own", async () => {
+test("a start names its own stop, unless another client's came just before that", async () => {
   for (const [age, isOwn] of [
     [0, false],
     [60e9, true],
   ]) {
-    const ages = [];
+    const asked = [];
     const write = sessionWith([], async (headers) => {
-      if ("Vplc-Waited" in headers) ages.push(Number(headers["Vplc-Waited"]));
+      if ("Vplc-Waited" in headers) asked.push(headers);
       else await sleep(510);
       return { cycle: 1, stop: { mark: 2, follows: 1, age } };
     });
     await Promise.all([write(["Run", false]), write(["Go", true])]);
-    assert.equal(ages[1] < 500, isOwn);
+    assert.ok(Number(asked[1]["Vplc-Waited"]) >= 500);
+    assert.equal(asked[1]["Vplc-Own-Stop"], isOwn ? "2" : undefined);
   }
+});
+
+test("the release of a button drops no write that waits", async () => {
+  const write = sessionWith([], () => sleep(200, { cycle: 1 }));
+  const all = [true, true, false].map((value) => write(["Start", value]));
+  assert.deepEqual((await Promise.all(all)).flat(), ["Good", "Good", "Good"]);
+});
+
+test("a negative stop value names the bits of a word", async () => {
+  const write = sessionWith([], () => sleep(200, { cycle: 1 }));
+  const all = [write(["Go", true]), write(["Run", true]), write(["Mask", 65535])];
+  assert.deepEqual((await Promise.all(all)).slice(1).flat(), ["BadNoCommunication", "Good"]);
 });

@@ -44,6 +44,7 @@ std::string json_of(std::string_view head, const plant::ExposedTags& tags,
     const bool writable = each.writable && (writer == nullptr ||
                                             writer->may_write(each.name.controller, each.name.tag));
     if (each.stop_value) out += fmt::format(R"(,"stop_value":{})", *each.stop_value);
+    if (each.momentary) out += R"(,"momentary":true)";
     if (each.is_setpoint) out += R"(,"setpoint":true)";
     out += writable ? R"(,"writable":true})" : R"(,"writable":false})";
   }

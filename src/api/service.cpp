@@ -284,6 +284,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     const auto waited = parse_number<std::uint32_t>(request.header(client::kWaitedHeader));
     call.asked = request.connection.came() -
                  (waited ? std::chrono::milliseconds(*waited) + kDoubtOfArrival : Duration());
+    call.own_stop = parse_number<std::uint32_t>(request.header(client::kOwnStopHeader));
   }
   // A host that thaws finds requests that were given up long ago, and may have been overtaken.
   const auto wanted = [&] { return !request.connection.abandoned(); };

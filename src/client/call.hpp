@@ -28,6 +28,7 @@ inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 inline constexpr const char* kFreshIdHeader = "Vplc-Fresh-Id";
 /// With a call for an id: for how many ms its change has waited in the client already.
 inline constexpr const char* kWaitedHeader = "Vplc-Waited";
+inline constexpr const char* kOwnStopHeader = "Vplc-Own-Stop";
 /// Call::starts.
 inline constexpr const char* kStartHeader = "Vplc-Start";
 /// Call::ticket, as two numbers of ns.
@@ -126,6 +127,8 @@ struct Call {
   std::optional<Duration> expires;
   /// Its caller did not begin with it before this time, by this machine's clock.
   std::optional<Instant> asked;
+  /// The mark of a stop that its caller has made since then, and that it is meant to follow.
+  std::optional<std::uint32_t> own_stop;
   /// Of a change: whether its caller still waits.
   std::function<bool()> wanted = [] { return true; };
   /// A caller that gave up while the change was on its way may seem to wait until this time.

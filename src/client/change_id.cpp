@@ -24,7 +24,7 @@ std::string text_of(const ChangeId& id, const std::string& source) {
   return fmt::format("{}{:08x}", text, static_cast<std::uint32_t>(hash_of(text + source)));
 }
 
-ChangeId parse(std::string_view text, const std::string& source) {
+ChangeId fields_of(std::string_view text) {
   std::size_t at = kPrefix.size();
   const auto take = [&](auto& number) {
     const std::string_view digits = text.substr(std::min(at, text.size()), 2 * sizeof number);
@@ -35,6 +35,11 @@ ChangeId parse(std::string_view text, const std::string& source) {
   take(id.nonce);
   take(id.anchor);
   take(id.stop_mark);
+  return id;
+}
+
+ChangeId parse(std::string_view text, const std::string& source) {
+  const ChangeId id = fields_of(text);
   if (text == text_of(id, source)) return id;
   throw InputError(fmt::format(
       "this id is not from GET {}{}. Fetch an id for each change, and repeat the change with "
@@ -81,6 +86,7 @@ bool may_undo_later_stop(const Call& change, const Reply& offer, Instant offered
   // Any write may be a start, but only the primary can tell.
   const bool may_write = is_write(change.verb) || asks_for_id(change.verb);
   if (!change.asked || (!may_write && !can_be_overtaken(change.verb))) return false;
+  if (change.own_stop && fields_of(offer.id).stop_mark == change.own_stop) return false;
   const std::optional<Duration> age =
       may_write && offer.marked_for ? offer.marked_for : offer.stopped_for;
   return age && offered - *age >= *change.asked;

@@ -302,7 +302,6 @@ Json describe(const Reply& reply) {
 
   if (reply.passed) json["passed"] = true;
   if (reply.was_stopping) json["was_stopping"] = true;
-  if (reply.other_stop) json["other_stop"] = true;
   if (reply.stop) {
     json["stop"] = {{"mark", reply.stop->mark},
                     {"follows", reply.stop->follows},
@@ -336,7 +335,6 @@ Reply read_reply(const Json& json) {
     reply.ticket = Instant(Duration(json["ticket"].get<Duration::rep>()));
   reply.passed = json.value("passed", false);
   reply.was_stopping = json.value("was_stopping", false);
-  reply.other_stop = json.value("other_stop", false);
   if (const auto stop = json.find("stop"); stop != json.end()) {
     reply.stop = {stop->at("mark").get<std::uint32_t>(), stop->at("follows").get<std::uint32_t>(),
                   std::max(Duration(stop->at("age").get<Duration::rep>()), Duration())};

@@ -92,8 +92,6 @@ struct Reply {
   std::optional<Duration> stopped_for;
   /// From a primary that is asked for an id: the last stop of any kind is at least so long ago.
   std::optional<Duration> marked_for;
-  /// Of a write with a stop: the controller's latest stop may be another.
-  bool other_stop = false;
   /// Of a write that has made a stop.
   std::optional<MadeStop> stop;
 

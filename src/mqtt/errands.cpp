@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/limits.hpp"
 #include "os/clock.hpp"
 #include "st/presses.hpp"
 #include "stream/background.hpp"
@@ -24,12 +25,12 @@ bool has_stop(const Errand& errand) {
 
 }  // namespace
 
-void Errands::add(std::vector<Errand> command, Instant taken_at) {
+void Errands::add(std::vector<Errand> command, Instant taken_at, Duration unread) {
   const bool stops = command.front().stops;
   const std::scoped_lock lock(mutex_);
   if (is_closed_) throw InputError("this host is stopping");
   std::erase_if(queues_, [](const auto& each) { return each.second.serving == 0; });
-  if (values_waiting() >= (stops ? 2 : 1) * kMaxWaiting) {
+  if (values_waiting() >= kMaxWaiting + (stops ? client::kMaxTagsPerWrite + kMaxWaiting : 0)) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
   Queue& queue = queues_[command.front().write.controller];
@@ -53,8 +54,10 @@ void Errands::add(std::vector<Errand> command, Instant taken_at) {
       job->press_by = Instant::min();
     }
   }
-  for (Errand& errand : command)
+  for (Errand& errand : command) {
     queue.jobs.push_back({std::move(errand), taken_at, stops ? kNever : taken_at + kMaxAge});
+    queue.jobs.back().unread = unread;
+  }
   changed_.notify_all();
 }
 
@@ -158,10 +161,10 @@ void Errands::work(Queue& queue) {
       failures_.push_back({job->errand.write, "it has waited too long"});
     } else {
       job->is_begun = true;
-      const Instant asked = queue.stops.date(job->taken_at);
+      const std::optional<std::uint32_t> own_stop = queue.stops.mark_for(job->came_after());
       const std::uint64_t before = cancellations_;
       lock.unlock();
-      made = perform(*job, queue, asked, before);
+      made = perform(*job, queue, own_stop, before);
       lock.lock();
     }
     go_on(queue, job, made);
@@ -194,11 +197,13 @@ void Errands::go_on(Queue& queue, Jobs::iterator last, Made made) {
       next->errand.presses && held_up != queue.jobs.end() ? held_up->begin_by : os::now() + kMaxAge;
 }
 
-Errands::Made Errands::perform(const Job& job, Queue& queue, Instant asked, std::uint64_t before) {
+Errands::Made Errands::perform(const Job& job, Queue& queue, std::optional<std::uint32_t> own_stop,
+                               std::uint64_t before) {
   using enum client::Result;
   const Errand& errand = job.errand;
   const auto make = [&](stream::ExposedWrite write, const auto& begin_by) {
-    write.asked = asked;
+    write.asked = job.came_after();
+    write.own_stop = own_stop;
     client::Reply reply = attempt(write, begin_by, before);
     if (has_stop(errand) && reply.done()) {
       const std::scoped_lock lock(mutex_);
@@ -221,9 +226,17 @@ Errands::Made Errands::perform(const Job& job, Queue& queue, Instant asked, std:
     reply = make(errand.remainder, [&] { return job.begin_by; });
     if (may_be_made(reply)) return Made::part;
   }
-  if (errand.stops || !has_stop(errand) || (!reply.overtaken && !is_over(job.begin_by)))
-    return Made::nothing;
-  return may_be_made(make(errand.stops_alone, [] { return kNever; })) ? Made::part : Made::nothing;
+  const auto never = [] { return kNever; };
+  if (!errand.stops) {
+    if (!has_stop(errand) || (!reply.overtaken && !is_over(job.begin_by))) return Made::nothing;
+    reply = make(errand.stops_alone, never);
+    if (may_be_made(reply)) return Made::part;
+  }
+  if (reply.result != refused) return Made::nothing;
+  bool any = false;
+  for (const stream::ExposedWrite& stop : stream::one_by_one(errand.stops_alone))
+    any |= may_be_made(make(stop, never));
+  return any ? Made::part : Made::nothing;
 }
 
 client::Reply Errands::attempt(const stream::ExposedWrite& write,

@@ -37,7 +37,8 @@ class Errands {
   ~Errands() { cancel(); }
 
   /// A stop takes the place of the presses that wait. Throws InputError if there is no room for it.
-  void add(std::vector<Errand> command, Instant taken_at);
+  /// It may have been `unread` for so long, as in a stall of this host.
+  void add(std::vector<Errand> command, Instant taken_at, Duration unread = {});
   /// No command is begun after this time. Call it often, so that those that grow too old are
   /// refused.
   void allow_until(Instant time);
@@ -56,6 +57,9 @@ class Errands {
     bool is_begun = false;
     /// The same for its presses alone.
     Instant press_by = kNever;
+    Duration unread{};
+
+    [[nodiscard]] Instant came_after() const { return taken_at - unread; }
   };
   using Jobs = std::list<Job>;
   struct Queue {
@@ -79,7 +83,8 @@ class Errands {
   void go_on(Queue& queue, Jobs::iterator last, Made made);
   void drop_presses(Errand& errand, std::string cause);
   /// `before` is the count of cancellations when its turn came. Call these without the lock.
-  Made perform(const Job& job, Queue& queue, Instant asked, std::uint64_t before);
+  Made perform(const Job& job, Queue& queue, std::optional<std::uint32_t> own_stop,
+               std::uint64_t before);
   /// `begin_by` is called with the lock.
   client::Reply attempt(const stream::ExposedWrite& write, const std::function<Instant()>& begin_by,
                         std::uint64_t before);

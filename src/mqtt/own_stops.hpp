@@ -1,6 +1,6 @@
 // A start is refused if a stop came after it. But one that waits behind its own client's stop was
-// meant to follow that, so it counts as sent when that stop was over. That is right only if no
-// other client's stop came in between. opcua/src/own-stops.js has the same rule.
+// meant to follow that, so that stop does not refuse it. That is right only if no other client's
+// stop came before that one. opcua/src/own-stops.js has the same rule.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +15,6 @@ class OwnStops {
  public:
   /// Takes the answer to a write that had a stop and is done.
   void note(const client::Reply& reply, Instant now) {
-    if (!reply.other_stop) latest_at_ = now;
     if (!reply.stop) return;
     made_.push_back({reply.stop->mark, reply.stop->follows, now - reply.stop->age});
     if (made_.size() <= kRemembered) return;
@@ -27,13 +26,16 @@ class OwnStops {
     }
   }
 
-  /// When a write that came at that time counts as sent.
-  [[nodiscard]] Instant date(Instant came) const {
+  /// The mark of the stop that a write which came at that time may follow.
+  [[nodiscard]] std::optional<std::uint32_t> mark_for(Instant came) const {
     const auto hides_another = [&](const Made& each) {
       return each.follows_by >= came && follows_another(each);
     };
-    const bool missed_another = forgotten_ >= came || std::ranges::any_of(made_, hides_another);
-    return missed_another ? came : std::max(came, latest_at_);
+    if (forgotten_ >= came || std::ranges::any_of(made_, hides_another)) return std::nullopt;
+    const auto latest = std::find_if(made_.rbegin(), made_.rend(), [&](const Made& each) {
+      return std::ranges::count(made_, each.mark, &Made::follows) == 0;
+    });
+    return latest != made_.rend() ? std::optional(latest->mark) : std::nullopt;
   }
 
  private:
@@ -51,8 +53,6 @@ class OwnStops {
     return std::ranges::count(made_, stop.follows, &Made::mark) == 0;
   }
 
-  /// When the controller's latest stop was last found to be one of these.
-  Instant latest_at_ = Instant::min();
   std::deque<Made> made_;
   /// The latest stop of another client that came before one which is no longer remembered.
   Instant forgotten_ = Instant::min();

@@ -15,6 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStep = 20ms;
+/// Two steps that take longer had a stall.
+constexpr Duration kLongestSteps = 100ms;
 /// So that the births come together, as a rule. A slow or lost controller delays them no longer.
 constexpr Duration kWaitForDevices = 500ms;
 constexpr std::size_t kMaxCommandBytes = 1U << 20;
@@ -54,7 +56,8 @@ Session::Session(stream::DescriptionSource source, const Outset& outset, Errands
       connection_(mqtt_, description_.plant->keys_folder, terms_of(mqtt_, outset)),
       wanted_(mqtt_.primary_host.empty()),
       state_time_(outset.state_time),
-      settled_since_(os::now()) {}
+      settled_since_(os::now()),
+      looked_at_(settled_since_) {}
 
 Session::~Session() {
   errands_.cancel();
@@ -63,7 +66,9 @@ Session::~Session() {
 
 void Session::step() {
   const bool waits_for_broker = !subscription_ || connection_.congested();
+  const Instant began = os::now();
   for (const Message& message : connection_.pump(waits_for_broker ? kStep : 0s)) receive(message);
+  looked_at_ = began;
   if (!was_accepted()) settled_since_ = os::now();
   if (!connection_.ready() || !wanted_) return;
   follow_plant();
@@ -177,7 +182,8 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
                "it has several values in one write, so the program may miss all but the last. "
                "Send the others as commands of their own");
     }
-    errands_.add(std::move(errands), os::now());
+    const Instant now = os::now();
+    errands_.add(std::move(errands), now, now - looked_at_ > kLongestSteps ? now - looked_at_ : 0s);
     // A press changes no value, and SCADA may show what it has sent until it hears another.
     for (const Metric& metric : metrics) {
       if (metric.tag->momentary) repeat(metric.tag->name);

@@ -87,6 +87,8 @@ class Session {
   std::set<std::string> unechoed_births_;
   /// When the connection was last not ready, or the broker behind with a birth.
   Instant settled_since_;
+  /// What it reads now had not come by then.
+  Instant looked_at_;
 };
 
 }  // namespace vplc::mqtt

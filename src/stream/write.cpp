@@ -181,6 +181,16 @@ std::uint64_t map_of(const plant::Scada& scada) {
   return digest;
 }
 
+std::vector<ExposedWrite> one_by_one(const ExposedWrite& stops) {
+  if (stops.assignments.size() < 2) return {};
+  std::vector<ExposedWrite> writes;
+  ExposedWrite blank = stops;
+  blank.assignments.clear();
+  for (const client::Assignment& each : stops.assignments)
+    writes.emplace_back(blank).assignments = {each};
+  return writes;
+}
+
 client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wanted& wanted,
                             const client::Caller::Lease& lease) {
   const plant::Plant& plant = *write.description.plant;
@@ -196,6 +206,7 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
   if (call.panel) call.panel->map = map_of(write.assignments, write.controller, plant);
   call.needs_no_standby = write.needs_no_standby;
   call.asked = write.asked;
+  call.own_stop = write.own_stop;
   std::vector<client::Assignment> all = write.assignments;
   for (const auto& [tag, value] : write.pulse_ends) all.push_back({kLater + tag, value});
   for (const auto& [tag, value] : write.later_values) all.push_back({kLater + tag, value});

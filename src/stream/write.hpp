@@ -34,6 +34,8 @@ struct ExposedWrite {
   bool needs_no_standby = false;
   /// If it has waited in a queue: a start is refused if any stop has been made since this time.
   std::optional<Instant> asked;
+  /// See client::Call::own_stop.
+  std::optional<std::uint32_t> own_stop;
 };
 
 /// Takes ExposedWrite::pulse_ends out of the value of a call that has come from a host.
@@ -64,5 +66,8 @@ std::optional<client::Reply> judge_write(const client::Call& call, const std::st
 
 /// A digest of the whole Modbus map.
 std::uint64_t map_of(const plant::Scada& scada);
+
+/// For stops that were refused together, as when the button of one is forced. None for one alone.
+std::vector<ExposedWrite> one_by_one(const ExposedWrite& stops);
 
 }  // namespace vplc::stream

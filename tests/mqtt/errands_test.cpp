@@ -6,6 +6,7 @@
 #include <atomic>
 #include <set>
 
+#include "client/limits.hpp"
 #include "eventually.hpp"
 
 namespace vplc::mqtt {
@@ -191,6 +192,39 @@ TEST(Errands, OneThatIsTooOldIsRefusedThoughNoLeaseComes) {
     return !failures.empty();
   }));
   EXPECT_EQ(failures.front().cause, "it has waited too long");
+}
+
+TEST(Errands, AStopHasRoomBehindTheLargestCommand) {
+  std::vector<plant::Exposed> tags(client::kMaxTagsPerWrite);
+  std::vector<Metric> metrics;
+  metrics.reserve(tags.size());
+  for (const plant::Exposed& tag : tags) metrics.push_back({&tag, "1"});
+  Errands errands;
+  errands.add(command(metrics), kNever - 2 * Errands::kMaxAge);
+  EXPECT_NO_THROW(errands.add(command({{&kRun, "FALSE"}}), kNever - 2 * Errands::kMaxAge));
+}
+
+TEST(Errands, StopsThatAreRefusedTogetherAreMadeOneByOne) {
+  std::atomic<bool> is_made = false;
+  Errands errands([&](const auto& write, const auto& /*wanted*/, const auto& /*lease*/) {
+    if (text_of(write) == "Run=FALSE ") is_made = true;
+    return client::Reply{.result = client::Result::refused};
+  });
+  errands.add(command({{&kHalt, "TRUE"}, {&kRun, "FALSE"}}), Instant::clock::now());
+  errands.allow_until(kNever);
+  EXPECT_TRUE(eventually([&] { return is_made.load(); }));
+}
+
+TEST(Errands, ACommandCountsAsSentBeforeTheStallInWhichItCame) {
+  const Instant now = Instant::clock::now();
+  std::atomic<Instant> asked = kNever;
+  Errands errands([&](const auto& write, const auto& /*wanted*/, const auto& /*lease*/) {
+    asked = write.asked.value_or(kNever);
+    return client::Reply{.result = client::Result::done};
+  });
+  errands.add(command({{&kRun, "TRUE"}}), now, std::chrono::seconds(1));
+  errands.allow_until(kNever);
+  EXPECT_TRUE(eventually([&] { return asked.load() == now - std::chrono::seconds(1); }));
 }
 
 }  // namespace

@@ -135,5 +135,15 @@ TEST_F(WaitingWrites, APanelsStopNeedsNoStandby) {
   EXPECT_EQ(stop.copies, 1);
 }
 
+TEST_F(WaitingWrites, APanelsStopHidesNoOtherClientsOfTheSameScanFromItsConnection) {
+  Write& other = write({4}, 0);
+  other.intent.stops = true;
+  Write& own = write({5}, 0, PanelCommand{.address = 1, .connection = 1, .stops = true});
+  own.intent.stops = true;
+  scan();
+  EXPECT_EQ(image_.ledger().panel_stops[0].address, 1);
+  EXPECT_EQ(image_.ledger().panel_stops[0].seen_by, 0);
+}
+
 }  // namespace
 }  // namespace vplc::replica

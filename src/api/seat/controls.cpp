@@ -28,9 +28,11 @@ Bytes stop_value_of(const st::Program& program, const st::Tag& tag, std::int32_t
 std::optional<Found> find_control(const st::Program& program, const plant::Exposed& exposed) try {
   const st::Tag tag = st::before_scan(program.find_tag_quickly(exposed.name.tag));
   if (tag.region.size > replica::WatchedValue::kMostBytes) return std::nullopt;
+  const bool has_two_zeros = tag.type->is_real() && exposed.stop_value == 0;
   return Found{{tag.region, mask_of(tag)},
                {exposed.name.tag, exposed.momentary && tag.type->is(st::Kind::boolean),
-                exposed.stop_value ? stop_value_of(program, tag, *exposed.stop_value) : Bytes()}};
+                exposed.stop_value ? stop_value_of(program, tag, *exposed.stop_value) : Bytes(),
+                has_two_zeros ? bytes_of(program, tag, "-0.0") : Bytes()}};
 } catch (const InputError&) {
   return std::nullopt;
 }

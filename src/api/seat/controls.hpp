@@ -10,6 +10,8 @@ struct Control {
   bool momentary = false;
   /// As the tag's bytes. Empty if it has none.
   Bytes stop_value;
+  /// The same for -0.0, if it is a real whose stop value is 0.
+  Bytes negative_zero;
 };
 
 struct Controls {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <utility>
 
 #include "api/seat/controls.hpp"
 #include "api/tag_value.hpp"
@@ -28,6 +29,9 @@ struct Written {
       if (masks[at] != mask || bytes[at] != (value[at] & mask)) return false;
     }
     return !value.empty();
+  }
+  [[nodiscard]] bool stops(const Control& control, std::uint8_t mask) const {
+    return is(control.stop_value, mask) || is(control.negative_zero, mask);
   }
 };
 
@@ -67,6 +71,7 @@ class Sorter {
     for (const auto& [index, written] : written_in(*controls_->values, given()))
       take_control(index, written);
     for (const Pulse& pulse : pulses_) take_pulse(pulse, false);
+    intent_.starts |= has_starting_part();
     const bool is_start = !replica::presses_only_stops(request_);
     if (request_.presses.size() > (is_start ? st::Presses::kMost : kMostStops)) {
       throw InputError(fmt::format("one write may press {} tags, or {} that are all stops",
@@ -95,7 +100,7 @@ class Sorter {
     const replica::WatchedValue& place = (*controls_->values)[index];
     if (!control.momentary && control.stop_value.empty()) return;
     const st::Tag tag = program_.find_tag(control.name);
-    const bool stops = written.is(control.stop_value, place.mask);
+    const bool stops = written.stops(control, place.mask);
     const bool is_release = control.momentary && written.bytes[0] == 0;
     const auto pulse = std::ranges::find_if(pulses_, [&](const Pulse& each) {
       const st::Tag other = st::before_scan(each.tag);
@@ -113,7 +118,11 @@ class Sorter {
       press(tag, button, true, stops);
     } else if (pulse == pulses_.end() || !take_pulse(*pulse, stops)) {
       if (stops) intent_.stop_values.push_back(index);
-      (stops ? intent_.stops : intent_.starts) = true;
+      intent_.stops |= stops;
+      const bool is_whole =
+          std::cmp_equal(std::ranges::count(written.masks, place.mask), place.region.size);
+      if (!stops && !is_whole) parts_.emplace(index, written);
+      intent_.starts |= !stops && is_whole;
     }
   }
 
@@ -137,6 +146,13 @@ class Sorter {
     intent_.stops |= stops;
     request_.presses.push_back(button);
     append_value(request_.bytes, tag, value ? "FALSE" : "TRUE");
+  }
+
+  /// The stop of one bit starts nothing, though its word has a stop value too.
+  [[nodiscard]] bool has_starting_part() const {
+    std::map<std::uint32_t, Written> harmless = written_in(*controls_->values, harmless_);
+    return std::ranges::any_of(
+        parts_, [&](const auto& part) { return part.second.masks != harmless[part.first].masks; });
   }
 
   [[nodiscard]] bool writes_other_bits() const {
@@ -165,6 +181,8 @@ class Sorter {
   std::vector<Pulse> pulses_;
   /// Patches that cover the tags to which it gives a stop value, and the buttons that it releases.
   Bytes harmless_;
+  /// The tags with a stop value of which it writes only some bits, by their indexes.
+  std::map<std::uint32_t, Written> parts_;
   bool releases_ = false;
 };
 
@@ -179,7 +197,7 @@ bool gives_a_start(const SeatVisit& visit, ByteView patches) {
   return std::ranges::any_of(written_in(*controls->values, patches), [&](const auto& each) {
     const Control& control = controls->all[each.first];
     return !control.momentary && !control.stop_value.empty() &&
-           !each.second.is(control.stop_value, (*controls->values)[each.first].mask);
+           !each.second.stops(control, (*controls->values)[each.first].mask);
   });
 }
 

@@ -107,7 +107,6 @@ bool SeatVisit::shows_stop_of(const replica::Request& request) const {
 
 void SeatVisit::place_stop_of(const replica::Request& request, client::Reply& reply) const {
   if (!request.intent.stops || !reply.done()) return;
-  reply.other_stop = backend_.seat(controller_.id).stop_mark != request.made_mark;
   if (request.made_mark != replica::kNoStopMark)
     reply.stop = {request.made_mark, request.replaced_mark, os::now() - request.replaced_by};
 }

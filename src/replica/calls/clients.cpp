@@ -82,6 +82,21 @@ void advance_moments(Request& request, Duration now) {
   }
 }
 
+/// A pulse to a stop value ends with another value, which must not undo a stop that came after it
+/// was sent. So its tag then keeps the value that it has.
+void keep_stopped_tags(Request& request, Image& image) {
+  if (!request.stop_mark || request.stop_mark == image.ledger().stop_mark) return;
+  for (const st::Button button : request.presses) {
+    for (wire::Reader reader(request.bytes); button.momentary == 0 && reader.more();) {
+      wire::Patch patch;
+      reader(patch);
+      if (patch.offset != button.offset() || patch.bytes.empty()) continue;
+      std::uint8_t& byte = request.bytes[patch.bytes.data() - request.bytes.data()];
+      byte ^= (byte ^ image.program()[patch.offset]) & button.mask();
+    }
+  }
+}
+
 void copy_regions(Image& image, std::span<const Region> regions, std::uint8_t* into) {
   for (const Region region : regions) {
     copy_bytes(image.program().subspan(region.offset, region.size), into);
@@ -336,6 +351,7 @@ ByteView Clients::make(Request& request, Image& image, Instant now) {
   const bool stops = presses_stop || (request.intent.stops &&
                                       !values_.has_only_idle_stops(request, image.program(), now));
   if (stops) end_starts(image);
+  keep_stopped_tags(request, image);
   if (request.force_command == ForceCommand::set) end_presses_under(request.force_entry, image);
   const PressMark mark = add_presses(request, image);
   advance_moments(request, ledger.time);
@@ -421,7 +437,7 @@ void Clients::obey(const Request& request, bool stops, Image& image) const {
   const Ledger& ledger = image.ledger();
   // A stop that a takeover has undone gets another mark when it is repeated.
   const std::uint32_t mark = stop_mark_from(request.id ^ began_.time_since_epoch().count());
-  if (request.panel) note_panel(*request.panel, mark, image);
+  if (request.panel) note_panel(*request.panel, mark, stops, image);
   if (stops || request.command == RunCommand::stop) image.set(ledger.stop_mark, mark);
   if (request.command == RunCommand::none) return;
   if (request.command == RunCommand::run) return image.set(ledger.fault_kind, st::FaultKind::none);

@@ -28,8 +28,7 @@ bool missed_other_stop(const PanelCommand& panel, Image& image) {
       return true;
     }
   }
-  return ledger.run_from != 0 &&
-         std::max(dates.of_run(ledger), dates.of_other_stop(ledger)) >= sent_after;
+  return std::max(dates.of_run(ledger), dates.of_other_stop(ledger)) >= sent_after;
 }
 
 bool is_overtaken(const PanelCommand& panel, Image& image) {
@@ -46,15 +45,18 @@ bool is_overtaken(const Request& request, Image& image) {
   return starts && request.stop_mark && request.stop_mark != image.ledger().stop_mark;
 }
 
-void note_panel(const PanelCommand& panel, std::uint32_t mark, Image& image) {
+void note_panel(const PanelCommand& panel, std::uint32_t mark, bool replaces_mark, Image& image) {
   const Ledger& ledger = image.ledger();
   image.set(ledger.presses.panel_mark, mark);
   if (!panel.stops) return;
   const std::size_t place = place_of(ledger.panel_stops, panel.address);
   const bool is_idle = panel.idle && image.write_dates().of_pressed_stop(ledger, place) != kNever;
+  // Only a scan's last stop is dated, so this one would hide another client's.
+  const bool hides_another = replaces_mark && image.write_dates().of_other_stop(ledger) == kNever;
+  const bool has_seen_all = has_seen_stop(panel, image) && !hides_another;
   image.set(ledger.panel_stops[place],
             PanelStop{.address = panel.address,
-                      .seen_by = has_seen_stop(panel, image) ? panel.connection : 0,
+                      .seen_by = has_seen_all ? panel.connection : 0,
                       .mark = mark,
                       .first = panel.written.offset,
                       .count = static_cast<std::uint16_t>(panel.written.size),

@@ -88,6 +88,16 @@ PanelWrite::Answer PanelWrite::make(const client::Caller::Wanted& wanted, Instan
   });
   // A refusal has taken a scan, which may be longer than all the time that the request had.
   std::ranges::move(write_all(unmade, wanted, kNever, meanwhile), std::back_inserter(replies));
+  std::vector<ExposedWrite> single;
+  for (const ExposedWrite& stop : stops_) {
+    const auto again = std::ranges::find(unmade, stop.controller, &ExposedWrite::controller);
+    const auto whole = std::ranges::find(writes_, stop.controller, &ExposedWrite::controller);
+    const client::Reply& last = again != unmade.end() ? *(replies.end() - (unmade.end() - again))
+                                                      : replies[whole - writes_.begin()];
+    if (last.result == client::Result::refused)
+      std::ranges::move(one_by_one(stop), std::back_inserter(single));
+  }
+  std::ranges::move(write_all(single, wanted, kNever, meanwhile), std::back_inserter(replies));
   // Or a connection that is opened just after the answer could seem to be older than the write.
   std::this_thread::sleep_for(net::kLongestTick);
   return {exception_for(replies), std::ranges::any_of(replies, &client::Reply::overtaken)};

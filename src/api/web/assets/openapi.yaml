@@ -175,7 +175,7 @@ paths:
                     items:
                       type: object
                       required: [controller, tag, writable]
-                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}, stop_value: {type: integer}, setpoint: {type: boolean}}
+                      properties: {controller: {type: string}, tag: {type: string}, writable: {type: boolean}, stop_value: {type: integer}, momentary: {type: boolean}, setpoint: {type: boolean}}
         default: *failure
   /v1/changes:
     parameters:
@@ -248,6 +248,10 @@ paths:
         - name: Vplc-Waited
           in: header
           description: For how many ms the change has waited in the client. A start is refused if a stop has been made in that time
+          schema: {type: integer}
+        - name: Vplc-Own-Stop
+          in: header
+          description: The `mark` of a stop that the client has made in that time. It refuses no start while it is the latest
           schema: {type: integer}
       responses: *reply
   /v1/controllers/{controller}/tags:
@@ -666,7 +670,6 @@ components:
         ticket: {type: integer, description: Used between hosts}
         passed: {type: boolean, description: Used between hosts}
         was_stopping: {type: boolean, description: "Of a shutdown: the host was on its way out already"}
-        other_stop: {type: boolean, description: "Of a write with a stop value: the controller's latest stop may be another"}
         stop:
           type: object
           description: Of a write that has made a stop. It tells a client's queue whether another client's stop came between its own
