@@ -70,6 +70,17 @@ TEST_F(LastChange, IsTheRollbackOfABrokenMove) {
   EXPECT_EQ(undone(), 4);
 }
 
+TEST_F(LastChange, IsNoBrokenMoveForSeatsThatTheEditFoundClosed) {
+  description = "edited while a seat was being healed";
+  step_to({"d", "b", "c"});
+  const Revision edit = revisions.back();
+  record(line());  // As a stop does.
+  EXPECT_EQ(undone(), edit.number);
+  EXPECT_FALSE(is_midway(revisions.back(), edit));
+  step_to({"d", "e", "c"});
+  EXPECT_TRUE(is_midway(revisions.back(), edit));
+}
+
 TEST_F(LastChange, MayBeAMoveAlone) {
   const auto move_to = [&](const Names& hosts) {
     step_to(hosts);

@@ -72,8 +72,14 @@ Revision last_change(Revision newest, const std::function<Revision(std::uint64_t
 }
 
 bool is_midway(const Revision& newest, const Revision& settled) {
+  // A deploy that has met healing has closed seats too, and a stop or the commit repeats those.
+  const auto seats = [](const auto& each) {
+    return std::tie(each.second.seats, each.second.closed);
+  };
+  const bool has_moved =
+      !std::ranges::equal(newest.placements, settled.placements, {}, seats, seats);
   return newest.number != settled.number &&
-         (newest.released != settled.released || has_closed_seats(newest));
+         (newest.released != settled.released || (has_moved && has_closed_seats(newest)));
 }
 
 }  // namespace vplc::deploy
