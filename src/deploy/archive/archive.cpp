@@ -302,7 +302,13 @@ bool Archive::put(const Revision& revision, Archive* copy) {
   } catch (const std::system_error&) {
     // The host's next look at the archive raises the alarm for its disk.
   }
-  settle();
+  try {
+    settle();
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format(
+        "revision {} is recorded, and hosts take it up, but a power cut may undo that: {}",
+        revision.number, error.what()));
+  }
   return true;
 }
 

@@ -23,6 +23,18 @@ int connect(int socket, const struct sockaddr* to, socklen_t size) {
   return -1;
 }
 """
+FAILED_SYNC = """#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  struct stat own, bad;
+  if (fstat(file, &own) != 0 || stat(BAD, &bad) != 0 || own.st_ino != bad.st_ino)
+    return syscall(SYS_fsync, file);
+  errno = EIO;
+  return -1;
+}
+"""
 
 
 class StoppedTest(test_lost_lines.VersionCase):
@@ -182,6 +194,17 @@ class RunningTest(test_lost_lines.VersionCase):
         self.edit(2)
         self.run_vplc("deploy", self.plant, statuses=(0, 3), wrapper=(
             "env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"))
+
+    def test_a_failed_sync_after_the_record_says_that_it_is_recorded(self):
+        library = self.folder / "sync.so"
+        subprocess.run(["cc", "-shared", "-fPIC", f'-DBAD="{self.folder / "revisions"}"', "-o",
+                        library, "-xc", "-"], input=FAILED_SYNC, text=True, check=True)
+        count = len(self.revisions())
+        self.edit(2)
+        done = self.run_vplc("deploy", self.plant, statuses=(1,), wrapper=(
+            "env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"))
+        self.assertEqual(len(self.revisions()), count + 1)
+        self.assertIn(f"revision {count + 1} is recorded", done.stderr)
 
     def test_a_replacement_takes_the_new_order_of_hosts(self):
         self.kill("c")
