@@ -13,6 +13,16 @@ constexpr std::size_t kMostConditionBytes = 300;
 constexpr std::string_view kSigns = "<>=";
 constexpr std::array<std::string_view, 6> kRelations{"=", "<>", "<", "<=", ">", ">="};
 
+/// A wide character gets its high byte first, so that text compares byte by byte.
+st::Constant comparable(const st::Type& type, ByteView bytes) {
+  st::Constant value = st::load(type, bytes);
+  if (type.is(st::Kind::string) && type.character_size() == 2) {
+    for (std::size_t at = 0; at < value.bytes.size(); at += 2)
+      std::swap(value.bytes[at], value.bytes[at + 1]);
+  }
+  return value;
+}
+
 }  // namespace
 
 std::vector<std::string> conditions_in(std::string_view text) {
@@ -53,13 +63,13 @@ Condition::Condition(std::string_view text, const Names& names) {
   if (std::ranges::count(kRelations, relation_) == 0) throw refuse(relation_ + " is no comparison");
   if (!tag_.type->is_scalar() && !tag_.type->is_text())
     throw refuse(tag_.name + " is not a single value");
-  value_ = st::load(*tag_.type, st::parse_tag(tag_, st::trimmed(text.substr(value))));
+  value_ = comparable(*tag_.type, st::parse_tag(tag_, st::trimmed(text.substr(value))));
 }
 
 bool Condition::holds(State& state) {
   const ByteView bytes = probe_.read(state);
   const st::Constant now =
-      tag_.bit ? st::Constant{bytes[0] >> *tag_.bit & 1} : st::load(*tag_.type, bytes);
+      tag_.bit ? st::Constant{bytes[0] >> *tag_.bit & 1} : comparable(*tag_.type, bytes);
   // The members that the type does not use are equal.
   const std::partial_ordering order = std::tie(now.integer, now.real, now.bytes) <=>
                                       std::tie(value_.integer, value_.real, value_.bytes);

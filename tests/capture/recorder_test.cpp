@@ -279,6 +279,19 @@ TEST_F(RecorderTest, ALongerPeriodLeavesAnOpenCaptureItsScansAndItsTime) {
   EXPECT_EQ(cycles_in(read({.saved = 1001})), "202-1102");
 }
 
+TEST_F(RecorderTest, AConditionComparesWideTextByItsCharacters) {
+  line_.run(compile("Name : WSTRING;"));
+  line_.scan();
+  watch(R"(Name > "$00FF")");
+  line_.set("Name", R"("$00FE$FFFF")");
+  line_.scan();
+  const Cycle cycle = line_.next.scan.cycle;
+  line_.set("Name", R"("$0100")");
+  line_.scan(300);
+  ASSERT_EQ(saved().size(), 1);
+  EXPECT_EQ(saved().back(), fmt::format("line-{}", cycle));
+}
+
 TEST_F(RecorderTest, ABadConditionIsRefusedWithItsCause) {
   const auto check = [&](const char* text) {
     return [this, text] { recorder_->check_condition("line", text); };
