@@ -204,6 +204,18 @@ class Deployed(LineCase):
         self.assertIn("The plant is at level 0.9", self.upgrade())
         self.expect(starts=1, edition=2)
 
+    def test_the_release_deploys_a_period_beside_a_newer_field(self):
+        self.end("field")
+        self.launch(VPLC, "field", "field")
+        self.wait_for(lambda: self.try_vplc("coupler", self.plant, "line", "c0", "on").returncode
+                      == 0, "the field")
+        cycle = self.status_of("line")["cycle"]
+        self.wait_for(lambda: self.status_of("line")["cycle"] > cycle + 10, "its answers")
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
+        self.rewrite_plant(self.plant.read_text().replace('"100ms"', '"50ms"'))
+        with with_release():
+            self.run_vplc("deploy", self.plant)
+
     def test_a_pull_keeps_an_edit_after_a_deploy_by_the_release(self):
         self.deploy(3)
         text = (self.folder / "line.st").read_text()
@@ -307,6 +319,12 @@ class Drill(TwoReleases):
         report = self.drill("--duration", "2s", "--rolling-restart", "--upgrade-from", RELEASED)
         self.assertEqual(report["hosts_restarted"], 4)
         self.assertEqual(list(self.folder.glob(".*.base")), [])
+
+    def test_so_it_is_on_ethernet(self):
+        if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
+            self.skipTest("network namespaces need root")
+        self.drill("--duration", "2s", "--rolling-restart", "--upgrade-from", RELEASED,
+                   "--ethernet")
 
 
 class DeployedWithEtcd(WithEtcd, Deployed):

@@ -65,7 +65,8 @@ FieldSigns::FieldSigns(const plant::Plant& plant, std::string field, bool answer
   showing_ = show_signs(local_, sign, [this, sign] {
     const std::scoped_lock lock(mutex_);
     Signs signs = progress_;
-    signs.insert(sign_of_release(field_, kNewestLevel));
+    // The deploy of an earlier release looks only for its own.
+    for (const Level level : kShownLevels) signs.insert(sign_of_release(field_, level));
     if (driven_) signs.insert(sign);
     return signs;
   });

@@ -101,7 +101,8 @@ plant::Plant readdress(const plant::Plant& plant, const std::filesystem::path& f
   }
   const std::filesystem::path file = folder / "plant.toml";
   write_file(file, (std::ostringstream() << description).str());
-  return plant::load(file);
+  return plant::load_text(file, plant::read_text(file), plant::every_controller,
+                          plant::resolve_by_system, plant.rules);
 }
 
 }  // namespace vplc::drill
