@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "replica/calls/anchor.hpp"
+#include "replica/calls/pressing.hpp"
 #include "replica/state/ledger.hpp"
 #include "st/image/stored_layout.hpp"
 
@@ -22,6 +23,20 @@ replica::Ledger ledger_in(ByteView state) {
   replica::Ledger ledger;
   std::memcpy(&ledger, state.data(), sizeof ledger);
   return ledger;
+}
+
+/// A warm restart's own plan knows only retained variables, and a button need not be one. This is
+/// too rare to plan ahead.
+void carry_kept_stops(ByteSpan state, const std::string& old_layout, std::size_t old_bytes,
+                      const replica::Edition& next) {
+  replica::Ledger ledger = ledger_in(state);
+  if (ledger.edition == next.id || !replica::keeps_a_stop(ledger)) return;
+  const st::Program& program = *next.program;
+  replica::carry_kept_stops(ledger, next,
+                            st::CarryPlan::between(old_layout, old_bytes, program.layout(),
+                                                   program.initial_image().size(),
+                                                   st::Carry::everything, program.initial_image()));
+  std::memcpy(state.data(), &ledger, sizeof ledger);
 }
 
 /// A later release may give the same sources another id, so the revision counts too.
@@ -187,7 +202,11 @@ bool Slot::copy_state(ByteView state) try {
 
 std::optional<replica::Restored> Slot::restore(Duration time) const {
   if (!has_state()) return std::nullopt;
-  return replica::Restored{warm(nullptr), time - *saved_at_};
+  Bytes state = warm(nullptr);
+  const st::Program* const held = program_;
+  carry_kept_stops(state, held != nullptr ? held->layout() : logged_layout_,
+                   state_.size() - kLedgerBytes, editions_.newest());
+  return replica::Restored{std::move(state), time - *saved_at_};
 }
 
 void Slot::save_start(const replica::StartRecord& record) {

@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import resource
 from unittest import mock
 
 from known_bug import known_bug
@@ -33,6 +34,27 @@ class GrowthTest(PlantCase):
                 program.truncate(180_000)
         self.deploy_versions(10, [1])
         self.assertLess(sum(each.stat().st_size for each in cache.glob("*.so")) >> 20, 257)
+
+    def test_hosts_that_cannot_plan_a_change_stay_up(self):
+        up = self.up()
+        self.deploy_versions(10, [1])
+        pids = [self.pid_of(f"host{number}") for number in (1, 2, 3)]
+        hosts = set(pids)
+        # Only some limits end a host, so each has another.
+        for pid, room in zip(pids, (20, 23, 26)):
+            status = pathlib.Path(f"/proc/{pid}/status").read_text()
+            limit = (int(status.split("VmData:")[1].split()[0]) << 10) + (room << 20)
+            resource.prlimit(pid, resource.RLIMIT_DATA, (limit, limit))
+        for count in range(20_000, 40_000, 2_000):
+            (self.folder / "line.st").write_text(program(count, 2))
+            self.try_vplc("deploy", self.plant)
+            hosts &= set(self.processes())
+            if len(hosts) < 3:
+                break
+            self.try_vplc("deploy", self.plant, "--rollback")
+        self.kill_up(up)
+        with known_bug("planning-at-a-limit-aborts-hosts", "hosts"):
+            self.assertEqual(len(hosts), 3, "hosts")
 
     def test_a_host_gives_back_what_the_compiler_took(self):
         if b"__asan_init" in pathlib.Path(VPLC).read_bytes():

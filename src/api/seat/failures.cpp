@@ -147,6 +147,11 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
                          ? "has that value already, and waits for a panel to repeat its write"
                          : "takes no press until its tasks have seen the last one end");
     case Outcome::not_running:
+      if (request.change) {
+        return failure(client::Result::refused,
+                       "keeps a Stop press for a button that the new program lacks. Let it run, so "
+                       "that it takes that stop. To give it up, force the button and release it");
+      }
       return failure(
           client::Result::refused,
           "does not run its program now, so it takes no press. Press again once it runs");

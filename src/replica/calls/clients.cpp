@@ -33,6 +33,12 @@ bool can_change(const Request& request, const Ledger& ledger, const Edition& new
   return request.change->to == newest.id && newest.id != ledger.edition;
 }
 
+/// For a request that `can_change`.
+bool would_drop_a_stop(const Request& request, const Ledger& ledger, const Editions& editions) {
+  return drops_a_stop(ledger, *editions.find(ledger.edition)->program, *editions.newest().program,
+                      request.change->plan);
+}
+
 /// Commands, forces and deploys must work however few copies are left.
 bool writes_values(const Request& request) {
   return request.kind == Request::Kind::write && request.command == RunCommand::none &&
@@ -226,7 +232,8 @@ std::optional<std::uint32_t> Clients::hold_changes_for_tasks(Image& image,
   for (Entry& entry : entries()) {
     const Request& request = *entry.request;
     if (entry.stage != Stage::waiting || !can_change(request, ledger, editions.newest())) continue;
-    bool waits = ledger.presses.has(Press::Phase::held);
+    bool waits =
+        ledger.presses.has(Press::Phase::held) || would_drop_a_stop(request, ledger, editions);
     std::optional<std::uint32_t> bit;
     for (const st::TaskQueue& queue : st::task_queues(*editions.find(ledger.edition)->program)) {
       const std::uint8_t edges = image.program()[queue.edges_at];
@@ -298,9 +305,13 @@ void Clients::queue_surplus() {
 
 void Clients::change_program(Image& image, const Editions& editions) {
   const Ledger& ledger = image.ledger();
-  for (const Entry& entry : entries()) {
+  for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || !can_change(request, ledger, editions.newest())) continue;
+    if (would_drop_a_stop(request, ledger, editions)) {
+      entry.refusal = Outcome::not_running;
+      continue;
+    }
     request.change->active_step = request.change->plan.step_in_the_way(
         image.program(), (ledger.stopped & kStoppedByOperator) != 0,
         static_cast<bool>(ledger.fault()));
@@ -319,6 +330,7 @@ void Clients::change_program(Image& image, const Editions& editions) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     const bool stale = entry.stage == Stage::waiting && !fits(*entry.request, ledger);
     const std::optional<ProgramChange>& change = entry.request->change;
+    if (stale && change && entry.refusal) return entry.refusal;
     if (stale && change && change->active_step != nullptr) return Outcome::step_active;
     return stale ? MaybeOutcome(Outcome::not_primary) : std::nullopt;
   });

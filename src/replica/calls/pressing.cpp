@@ -48,12 +48,8 @@ const Press* last_live(const PressList& list, st::Button button) {
   return last;
 }
 
-/// Where a change of program takes the button, or 0.
-std::uint32_t follow(std::uint32_t bit, const st::Program& from, const st::Program& to,
-                     const st::CarryPlan& plan) {
-  std::optional<std::uint32_t> found;
-  for_each_member_at(bit, from, [&](std::uint32_t member) { found = plan.follow_bit(member); });
-  if (!found) found = plan.follow_bit(bit);
+/// Where the program sees a press of the variable at that bit, or 0 if there is none.
+std::uint32_t button_at(std::optional<std::uint32_t> found, const st::Program& to) {
   if (!found) return 0;
   for (const st::Twin& twin : to.twins()) {
     const std::uint32_t within = *found - 8 * twin.member.offset;
@@ -61,6 +57,21 @@ std::uint32_t follow(std::uint32_t bit, const st::Program& from, const st::Progr
       return 8 * twin.address + twin.bit.value_or(0) + within;
   }
   return *found;
+}
+
+/// Where a change of program takes the button, or 0.
+std::uint32_t follow(std::uint32_t bit, const st::Program& from, const st::Program& to,
+                     const st::CarryPlan& plan) {
+  std::optional<std::uint32_t> found;
+  for_each_member_at(bit, from, [&](std::uint32_t member) { found = plan.follow_bit(member); });
+  return button_at(found ? found : plan.follow_bit(bit), to);
+}
+
+/// For the starts that a restart ends.
+void mark_starts_unseen(Ledger& ledger) {
+  for (std::uint64_t& entry : ledger.writes) {
+    if (mark_in(entry) == PressMark::pressing) entry = with_mark(entry, PressMark::unseen);
+  }
 }
 
 /// The views in which the press, which is owed, can be held now.
@@ -122,6 +133,13 @@ void take_up_presses(Image& image) {
     if (button.bit != 0) list.push({button, 1, is_held ? Phase::held : Phase::resting});
   }
   keep(list, image);
+}
+
+bool drops_a_stop(const Ledger& ledger, const st::Program& from, const st::Program& to,
+                  const st::CarryPlan& plan) {
+  return std::ranges::any_of(ledger.presses.all(), [&](const Press& press) {
+    return press.is_live_stop() && follow(press.button.bit, from, to, plan) == 0;
+  });
 }
 
 void carry_presses(Image& image, const st::Program& from, const st::Program& to,
@@ -265,11 +283,31 @@ PressFate fate_of(const Request& request, const Ledger& ledger) {
   return std::ranges::any_of(ledger.presses.all(), is_own) ? PressFate::under_way : PressFate::seen;
 }
 
+bool keeps_a_stop(const Ledger& saved) {
+  return saved.presses.is_kept_up_at(saved.clock()) &&
+         std::ranges::any_of(saved.presses.all(), &Press::is_live_stop);
+}
+
+void carry_kept_stops(Ledger& saved, const Edition& to, const st::CarryPlan& plan) {
+  PressList kept{.kept_at = saved.presses.kept_at, .panel_mark = saved.presses.panel_mark};
+  for (const Press& press : saved.presses.all()) {
+    if (!press.is_live_stop()) continue;
+    st::Button button = press.button;
+    button.bit = button_at(plan.follow_bit(button.bit), *to.program);
+    if (button.bit == 0) return;
+    if (last_live(kept, button) == nullptr) kept.push({button});
+  }
+  const auto is_live_start = [](const Press& press) { return press.is_live() && is_start(press); };
+  if (std::ranges::any_of(saved.presses.all(), is_live_start)) mark_starts_unseen(saved);
+  saved.presses = kept;
+  saved.edition = to.id;
+  saved.fault_site = UINT32_MAX;  // It names a place in the old program.
+}
+
 void restore_presses(const Ledger& saved, std::uint64_t edition, Ledger& ledger) {
   if (!saved.presses.is_kept_up_at(saved.clock())) return;
   if (saved.edition != edition) {
-    if (std::ranges::any_of(saved.presses.all(), &Press::is_live_stop))
-      ledger.stopped |= kStoppedByOperator;
+    if (keeps_a_stop(saved)) ledger.stopped |= kStoppedByOperator;
     return;
   }
   ledger.presses = saved.presses;
@@ -278,9 +316,7 @@ void restore_presses(const Ledger& saved, std::uint64_t edition, Ledger& ledger)
     press.age = 0;
     if (!is_start(press) || !press.is_live()) continue;
     press.rest();
-    for (std::uint64_t& entry : ledger.writes) {
-      if (mark_in(entry) == PressMark::pressing) entry = with_mark(entry, PressMark::unseen);
-    }
+    mark_starts_unseen(ledger);
   }
 }
 

@@ -28,6 +28,9 @@ inline bool may_have_presses(Image& image) {
 
 /// Makes the list one that counts. After a primary of 0.8.0, it gets the presses of the image.
 void take_up_presses(Image& image);
+/// Whether that change would leave a stop that the program has yet to see with no button.
+bool drops_a_stop(const Ledger& ledger, const st::Program& from, const st::Program& to,
+                  const st::CarryPlan& plan);
 /// The image has just changed from one program to the other by that plan.
 void carry_presses(Image& image, const st::Program& from, const st::Program& to,
                    const st::CarryPlan& plan);
@@ -56,8 +59,13 @@ enum class PressFate : std::uint8_t {
 /// Of a write that has entered the ring of ids.
 PressFate fate_of(const Request& request, const Ledger& ledger);
 
+/// Whether a `saved` ledger has a stop that the program has yet to see.
+bool keeps_a_stop(const Ledger& saved);
+/// Makes it a ledger of the program `to`, with those stops at their buttons' new places. Does
+/// nothing if one has no such place. `plan` carries every variable.
+void carry_kept_stops(Ledger& saved, const Edition& to, const st::CarryPlan& plan);
 /// Gives the ledger of a new run the presses of the `saved` one that outlast a restart. If a stop
-/// among them was for another program, it cannot be pressed, so the run begins stopped.
+/// among them is still for another program, it cannot be pressed, so the run begins stopped.
 void restore_presses(const Ledger& saved, std::uint64_t edition, Ledger& ledger);
 
 }  // namespace vplc::replica

@@ -7,6 +7,7 @@ import select
 import struct
 
 from calls.test_order import OrderCase
+from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -126,6 +127,55 @@ class PressesTest(OrderCase):
         self.run_vplc("start", self.plant, "line")
         self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
         self.assertEqual([self.value("Run"), self.value("Halt")], ["FALSE", "FALSE"])
+
+    def keep_a_stop_and_move_its_button_to(self, name):
+        """The button is not retained. The edit is left to be deployed."""
+        source = self.folder / "line.st"
+        program = PROGRAM.replace("Start, Halt,", "Start,").replace("Edge :", "Halt : BOOL; Edge :")
+        source.write_text(program)
+        up = self.up()
+        self.press("Start")
+        self.run_vplc("stop", self.plant, "line")
+        self.press("Halt")
+        self.rewrite_plant(self.plant.read_text().replace("line.Halt", f"line.{name}"))
+        source.write_text(program.replace("Halt : BOOL;", "Added : LINT; Ran, Halt : BOOL;")
+                          .replace("Total := Presses;", "Total := Presses; Ran := TRUE;")
+                          .replace("Halt", name))
+        return up
+
+    def deploy_while_off_and_start(self, up):
+        self.assertEqual(self.interrupt(up), 0)
+        self.run_vplc("deploy", self.plant, "--stopped")
+        self.start("up", self.plant)
+        self.wait_for_state("stopped")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
+
+    def test_a_stop_outlasts_a_deploy_while_the_hosts_are_off(self):
+        self.deploy_while_off_and_start(self.keep_a_stop_and_move_its_button_to("Halt"))
+        self.assertEqual([self.value("Run"), self.value("Halt")], ["FALSE", "FALSE"])
+
+    def test_a_deploy_that_renames_a_button_waits_until_its_stop_is_taken(self):
+        self.keep_a_stop_and_move_its_button_to("Off")
+        refused = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("keeps a Stop press", refused.stderr)
+        self.run_vplc("start", self.plant, "line")
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
+        self.assertEqual(self.value("Run"), "FALSE")
+
+    def test_a_force_gives_that_stop_up(self):
+        self.keep_a_stop_and_move_its_button_to("Off")
+        self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.run_vplc("force", self.plant, "line", "Halt", "FALSE")
+        self.run_vplc("force", self.plant, "line", "Halt", "--release")
+        self.run_vplc("deploy", self.plant)
+        self.assertEqual(self.value("Off"), "FALSE")
+
+    def test_a_stop_outlasts_a_new_name_while_the_hosts_are_off(self):
+        self.deploy_while_off_and_start(self.keep_a_stop_and_move_its_button_to("Off"))
+        with known_bug("restart-drops-a-stop-whose-button-is-gone", "runs"):
+            self.assertEqual(self.value("Run"), "FALSE", "it runs")
 
     def test_neither_a_released_force_nor_a_restore_leaves_a_button_on(self):
         self.up()
