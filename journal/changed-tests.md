@@ -838,6 +838,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 | The two tests of a large controller's log in `test_seats_and_disks.py` are ordinary tests. Its program now fills the table, and the removed one must come back with its values | Stricter. A table of zeros would pass by itself |
 | `assert_needs_gcc` of `test_shipping.py` waits for the alarm of a deployed host, and no longer for its exit. The test of a renamed plant also demands that there is no such alarm | As strict. Such a host [now serves](bugs/one-program-keeps-a-host-off.md), and the alarm shows that it has not run the bad code |
 | `PlantCase.start` deletes the notes `cache/disk-of-*`, unless a test keeps them | A disk that a test puts back must still be one that nothing gives away, or the note would hide a fault in the rules for such disks |
+| `NarrowNetwork.ADeathAndTheHostsReturnTripNothing` gives plants with one standby five times the calm packets, and no longer three | It asks for less, as the price of [quick first standbys](bugs/first-standby-waits-for-turns.md). The old demand is now an expected failure, and a new test demands calm at three times, with large states too |
 | The upgrade's cases and `tests/sim/level_test.cpp` go from 0.8 to 0.9. `NewDemands`, which needed a ring that only 0.7.0 takes, gave way to `OldField` | A plant now rolls only from 0.8.0 |
 | `test_a_change_that_came_by_git_is_no_news` edits a line further from the change, and `Merge.AChangeThatCameByGitMayHaveAnEditBesideIt` is gone | An edit beside such a line is now a conflict, on purpose. See [certain merges](certain-merges.md) |
 | `test_the_folder_of_an_earlier_release_goes_by_the_time_of_its_last_deploy` gave way to `test_the_date_of_a_deploy_is_no_base` | Dates no longer count |

@@ -66,7 +66,7 @@ The rules that replace the ration of recruits:
 4. Searches that last share their datagrams, a slow lane's tests of reach come in five batches instead of one, and short scans stay in their round during a claim.
 5. A controller that has lost both its standbys waits for no turn, unless the lane is crowded. Nor does one whose lane has just stalled, and it asks no trial of its learner. With turns, a death in a storm of stalls took over 300 ms to repair in 3 of 12 runs. It now does in 1 of 20, and did in 2 of 20 before.
 
-**Costs.** At 100 ms, ten controllers have their second standby after 1.2 s, where it took 0.3 s. With `standbys = 1` the last of them is degraded for that long. At 2 ms it is some tens of milliseconds.
+**Costs.** At 100 ms, ten controllers have their second standby after 1.2 s, where it took 0.3 s. A first standby [has turns of its own](bugs/first-standby-waits-for-turns.md). At 2 ms it is some tens of milliseconds.
 Starts now leave rounds whole, which showed that a primary covers too soon for a standby that is only slow. A quarter of the lane's lag is now added to that wait, so a standby's death in a slow spell costs up to an eighth of a period more.
 
 **A rack's death needs more room,** since each survivor then sends three times the calm packets. With 300 simulated hosts and 2,100 controllers at 200 ms, cables that pass five times the calm packets gave 1,390 trips before, and none now. All had both standbys again after 2.2 s. On 30 hosts, four times gave trips in one run of two, and three times a storm. The real machines of [the run with 300 hosts](three-hundred-hosts.md#on-several-machines) passed about seven times. The simulator has no history and no connections.

@@ -1,6 +1,6 @@
 # On a network that is nearly full, a large plant's start or a rack's death never ends
 
-- **Ids.** K34, overload 2, overload 3, overload 4
+- **Ids.** K34, overload 2, overload 3, overload 4, storm 4
 - **State.** Open for cables that pass under three times the calm packets, and untried on hundreds of real hosts. Fixed otherwise.
 - **Found by** 300 hosts on 12 and on 30 virtual machines, whose network took about 30,000 packets a second from each. Release 0.7.0 has it too.
 - **How it showed.** A start was not over in a minute. A rack's death of 10 s gave 37,674 trips in 75 s.
@@ -9,4 +9,6 @@
 - **Fix.** Errands share datagrams, and a lane that has had a late answer [rations its work](../crowding.md). The tester's three cases now end in calm. The history and other connections are not charged. An earlier window for surveys mended only the start, and [was rejected](../three-hundred-hosts.md#the-window).
 - **Second fix.** A death still tripped lines for a second, since all its repairs came at once. They now [take turns](../crowding.md#repairs-take-turns), and at three times the calm packets a death trips nothing.
 - **Open.** At twice the calm packets a death trips lines, and on six hosts that may not end. A survivor has up to twice its frames and answers to pass, so little room is left.
-- **Tests.** `NarrowNetwork.*`. `KnownBugNarrowNetwork.ADeathTripsNothingAtTwiceTheCalmPackets` is an expected failure.
+- **Open with one standby.** A first standby [does not wait](first-standby-waits-for-turns.md), so a death trips some lines once at three and four times the calm packets, and none at five.
+- **Open with stock devices.** On three hosts with 24 adapters, a death just after a stall tripped up to all of them, in four runs of five at four and six times the calm packets. One host is then the primary of all. A capture shows that frames to the tie-breaker, their repeats and their answers mostly take a datagram each, and that two fifths of that host's packets go to the dead one. No fix has been tried. One is to hold repeats to a lane that has been silent for two periods.
+- **Tests.** `NarrowNetwork.*`. `KnownBugNarrowNetwork.ADeathTripsNothing*` and `tests/open/cases/narrow_network_trips_adapters.py` are expected failures.

@@ -1,7 +1,7 @@
-# After a death, slow controllers wait seconds for their new standbys
+# After a death, slow controllers wait seconds for their second standbys
 
 - **Ids.** None in the index.
-- **State.** Open.
+- **State.** Open for second standbys. [First ones no longer wait](first-standby-waits-for-turns.md).
 - **Found by** a model that compared drills with release 0.8.0's.
 - **How it showed.** In a drill of 120 controllers at 100 ms on six hosts, all standbys were back 15.8 s after a kill. Release 0.8.0 took 0.26 s. No controller was degraded, since each had two standbys.
 - **Cause.** [Repairs take turns](../crowding.md#repairs-take-turns), and a fill sends 16 fragments a period. That is what keeps a death on a narrow network from tripping lines, and a lane cannot know that its network is wide.

@@ -38,8 +38,8 @@ class Context {
   /// What was `asked` of that seat has had no answer in time.
   void note_late_answer(SeatIndex seat, Instant asked, Instant time);
   /// As schedule::Crowding::may_ask.
-  bool may_ask(int questions, Instant time) {
-    return services.crowding.may_ask(questions, timing.period, time);
+  bool may_ask(int questions, Instant time, schedule::Need need = schedule::Need::other) {
+    return services.crowding.may_ask(need, questions, timing.period, time);
   }
   [[nodiscard]] bool recovers(Instant time) const { return services.recovery.is_on(time); }
   [[nodiscard]] Instant after_stall(Instant last_call) const {

@@ -8,6 +8,9 @@ namespace {
 /// Each usual seat earns its lane one turn, and one question, in so many periods.
 constexpr int kPeriodsPerTurn = 30;
 constexpr int kPeriodsPerQuestion = 10;
+/// A death takes the standby of up to half of them. Their turns then fit in the three periods for
+/// which a new standby must wait anyway.
+constexpr int kPeriodsPerShortTurn = 6;
 /// A smaller lane earns as much as one with so many seats.
 constexpr std::size_t kFewestEarners = 24;
 constexpr int kPeriodsOfMemory = 30;
@@ -26,33 +29,45 @@ void Crowding::note_late_answer(Duration period, Instant now) {
   if (applies()) until_ = std::max(until_, now + paced(period) * kPeriodsOfMemory);
 }
 
-bool Crowding::charge(Instant& spent_until, int periods, Duration period, Instant now) const {
-  if (now < spent_until) return false;
+void Crowding::Account::spend_until(Need need, Instant time) {
+  if (need == Need::first_standby) for_first_ = std::max(for_first_, time);
+  for_others_ = std::max(for_others_, time);
+}
+
+bool Crowding::charge(Account& account, Need need, int periods, Duration period,
+                      Instant now) const {
+  if (now < account.free_at(need)) return false;
   const auto earners = static_cast<int>(std::max(usual_seats_, kFewestEarners));
-  spent_until = now + paced(period) * periods / earners;
+  account.spend_until(need, now + paced(period) * periods / earners);
   return true;
 }
 
-bool Crowding::take_turn(Duration period, Instant now) {
-  return !applies() || charge(next_turn_, kPeriodsPerTurn, period, now);
+bool Crowding::take_turn(Need need, Duration period, Instant now) {
+  if (!applies()) return true;
+  if (need != Need::first_standby) return charge(turns_, need, kPeriodsPerTurn, period, now);
+  if (!is_on(now)) return charge(turns_, need, kPeriodsPerShortTurn, period, now);
+  if (charge(turns_, need, kPeriodsPerTurn, period, now)) return true;
+  // A crowd lasts while first standbys wait, or all of those would flood the network as it ends.
+  until_ = std::max(until_, next_turn(need) + paced(period) * kPeriodsPerQuestion);
+  return false;
 }
 
 void Crowding::note_takeover(Duration period, Instant now) {
-  if (applies()) next_turn_ = std::max(next_turn_, now + paced(period));
+  if (applies()) turns_.spend_until(Need::first_standby, now + paced(period));
 }
 
-Duration Crowding::pace_fill(std::size_t index, std::size_t many, Duration period, Instant began) {
-  if (!applies()) return {};
+Duration Crowding::pace_fill(Need need, std::size_t index, std::size_t many, Duration period,
+                             Instant began) {
+  if (!applies() || (need == Need::first_standby && !is_on(began))) return {};
   const auto count = static_cast<int>(many);
   const Duration spacing =
       std::min(paced(period) / kFragmentsPerPeriod, paced(period) * kPeriodsPerFill / count);
-  next_turn_ = std::max(next_turn_, began + spacing * count);
+  turns_.spend_until(need, began + spacing * count);
   return spacing * static_cast<int>(index);
 }
 
-bool Crowding::may_ask(int questions, Duration period, Instant now) {
-  return !is_on(now) ||
-         charge(questions_spent_until_, kPeriodsPerQuestion * questions, period, now);
+bool Crowding::may_ask(Need need, int questions, Duration period, Instant now) {
+  return !is_on(now) || charge(questions_, need, kPeriodsPerQuestion * questions, period, now);
 }
 
 }  // namespace vplc::schedule

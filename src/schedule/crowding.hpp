@@ -5,10 +5,15 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/time.hpp"
 
 namespace vplc::schedule {
+
+/// What a controller wants a turn or a question for. Those with no standby have a ration of their
+/// own, which the others cannot use up, and which holds the others back.
+enum class Need : std::uint8_t { first_standby, other };
 
 /// Each `period` is that of the controller that calls.
 class Crowding {
@@ -27,28 +32,42 @@ class Crowding {
   /// A fault gives many controllers the same work at once: to vote a standby out, to find and fill
   /// another, and later to move back. A lane learns that its network is full only from the losses,
   /// so they take turns at all times. False if the caller has to wait for `next_turn`.
-  bool take_turn(Duration period, Instant now);
-  [[nodiscard]] Instant next_turn() const { return next_turn_; }
+  /// Turns for a first standby are short, unless the network is crowded.
+  bool take_turn(Need need, Duration period, Instant now);
+  [[nodiscard]] Instant next_turn(Need need) const { return turns_.free_at(need); }
   /// A standby of this lane has claimed. Outputs wait for that, so no turn begins for a period.
   void note_takeover(Duration period, Instant now);
   /// How long after the first a fill may send the fragment with that `index`, of so `many`. The
   /// turn lasts until the last has left.
-  Duration pace_fill(std::size_t index, std::size_t many, Duration period, Instant began);
+  Duration pace_fill(Need need, std::size_t index, std::size_t many, Duration period,
+                     Instant began);
 
   /// Whether so many surveys, tests or their repeats may be sent, which are then charged.
-  bool may_ask(int questions, Duration period, Instant now);
+  bool may_ask(Need need, int questions, Duration period, Instant now);
 
  private:
   static constexpr std::size_t kFewestSeats = 8;
 
+  class Account {
+   public:
+    [[nodiscard]] Instant free_at(Need need) const {
+      return need == Need::first_standby ? for_first_ : for_others_;
+    }
+    void spend_until(Need need, Instant time);
+
+   private:
+    Instant for_first_ = Instant::min();
+    Instant for_others_ = Instant::min();
+  };
+
   /// Charges an account with what each seat earns in so many `periods`, unless it is in debt.
-  bool charge(Instant& spent_until, int periods, Duration period, Instant now) const;
+  bool charge(Account& account, Need need, int periods, Duration period, Instant now) const;
 
   std::size_t seats_ = 0;
   std::size_t usual_seats_ = 0;
   Instant until_ = Instant::min();
-  Instant next_turn_ = Instant::min();
-  Instant questions_spent_until_ = Instant::min();
+  Account turns_;
+  Account questions_;
 };
 
 }  // namespace vplc::schedule

@@ -15,9 +15,9 @@ constexpr Duration kTimeToCalm = 5s;
 class Narrow : public Scenario {
  public:
   Narrow(std::uint32_t hosts, std::uint32_t standbys, std::uint64_t seed,
-         std::uint64_t times = kTimesCalm)
-      : Scenario(shape_with(hosts, standbys),
-                 in_rounds(small_plant(shape_with(hosts, standbys), seed))) {
+         std::uint64_t times = kTimesCalm, bool large = false)
+      : Scenario(shape_with(hosts, standbys, large),
+                 in_rounds(small_plant(shape_with(hosts, standbys, large), seed))) {
     world.run_for(3s);
     calm = packets_in_a_second();
     for (std::uint32_t i = 0; i < hosts; ++i)
@@ -52,14 +52,15 @@ class Narrow : public Scenario {
   std::uint64_t calm = 0;
 
  private:
-  static Shape shape_with(std::uint32_t hosts, std::uint32_t standbys) {
+  static Shape shape_with(std::uint32_t hosts, std::uint32_t standbys, bool large) {
     return {.hosts = hosts,
             .controllers = 10 * hosts,
             .standbys = standbys,
             .couplers = 1,
             .period = 100ms,
             .latency = 100us,
-            .clients = 0};
+            .clients = 0,
+            .large = large};
   }
 
   /// As the placement has it, each host runs its scans in one round.
@@ -76,11 +77,12 @@ class Narrow : public Scenario {
   }
 };
 
-void for_each_plant(const std::function<void(Narrow&)>& test, std::uint32_t standbys = 2) {
+void for_each_plant(const std::function<void(Narrow&)>& test, std::uint32_t standbys = 2,
+                    std::uint64_t times = kTimesCalm, bool large = false) {
   for (const std::uint32_t hosts : {3, 6}) {
     for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
       SCOPED_TRACE(testing::Message() << hosts << " hosts, seed " << seed);
-      Narrow plant(hosts, standbys, seed);
+      Narrow plant(hosts, standbys, seed, times, large);
       test(plant);
     }
   }
@@ -102,7 +104,33 @@ TEST(NarrowNetwork, ADeathAndTheHostsReturnTripNothing) {
     plant.expect_calm_soon();
     EXPECT_EQ(plant.trips(), 0U);
   };
-  for (const std::uint32_t standbys : {1, 2}) for_each_plant(test, standbys);
+  for_each_plant(test);
+  // With one standby the repairs cannot wait, so they need more room.
+  for_each_plant(test, 1, 5);
+}
+
+TEST(NarrowNetwork, ADeathWithOneStandbyEndsInCalm) {
+  const auto test = [](Narrow& plant) {
+    plant.host(0).crash();
+    plant.expect_calm_soon();
+  };
+  for (const bool large : {false, true}) for_each_plant(test, 1, kTimesCalm, large);
+}
+
+// full-network-keeps-a-large-plant-down.md
+TEST(KnownBugNarrowNetwork, ADeathTripsNothingWithOneStandby) {
+  Narrow plant(3, 1, 1);
+  plant.host(0).crash();
+  plant.world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.trips(), 0U), "trips");
+}
+
+// drain-floods-a-narrow-network.md
+TEST(KnownBugNarrowNetwork, ADrainOfLargeControllersTripsNothing) {
+  Narrow plant(6, 1, 1, 4, true);
+  plant.host(0).set_presence(replica::Presence::draining);
+  plant.world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.trips(), 0U), "trips");
 }
 
 // full-network-keeps-a-large-plant-down.md
@@ -128,6 +156,46 @@ TEST(KnownBugWideNetwork, SlowControllersHaveAllTheirStandbysSoonAfterADeath) {
   plant.world.run_for(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole()), "is_whole");
   EXPECT_TRUE(plant.world.run_until(is_whole, 30s));
+}
+
+Shape crowd_with_one_standby(bool large) {
+  return {.hosts = 5,
+          .controllers = 80,
+          .standbys = 1,
+          .couplers = 1,
+          .period = 100ms,
+          .clients = 0,
+          .large = large};
+}
+
+/// How long it takes until each controller has been protected again after a death.
+Duration time_to_protect_each(Scenario& plant) {
+  plant.host(0).crash();
+  plant.world.run_for(200ms);
+  std::set<std::uint32_t> unprotected;
+  for (std::uint32_t i = 0; i < plant.shape.controllers; ++i) unprotected.insert(i);
+  Duration time = 200ms;
+  for (; !unprotected.empty() && time < 30s; time += 20ms) {
+    plant.world.run_for(20ms);
+    std::erase_if(unprotected, [&](std::uint32_t each) { return plant.world.healthy(each); });
+  }
+  return time;
+}
+
+TEST(WideNetwork, AFirstStandbyComesWithinAFewPeriods) {
+  Scenario plant(crowd_with_one_standby(true));
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  plant.world.run_for(4s);
+  EXPECT_LT(to_ms(time_to_protect_each(plant)), 700);
+}
+
+TEST(WideNetwork, ALossyHostKeepsNobodyFromAFirstStandby) {
+  Scenario plant(crowd_with_one_standby(false));
+  plant.world.excuse_deadlines();
+  plant.world.network().impair({.affects = plant.world.around(bit(1)), .loss = 0.3});
+  plant.world.run_for(8s);
+  EXPECT_LT(to_ms(time_to_protect_each(plant)), 5000);
+  plant.world.network().mend();
 }
 
 TEST(NarrowNetwork, ACutOfOneHostEndsInCalm) {

@@ -76,7 +76,10 @@ std::optional<std::string> running_description(const plant::Plant& local, plant:
 }
 
 Rollout::Rollout(const plant::Plant& plant, plant::Access access)
-    : plant_(plant), client_(plant, access), status_(client_.status(client::kSilenceTimeout)) {
+    : plant_(plant),
+      access_(access),
+      client_(plant, access),
+      status_(client_.status(client::kSilenceTimeout)) {
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     if (status_.controllers[index].primary) had_primary_.insert(plant.controllers[index].name);
   }
@@ -87,7 +90,10 @@ Rollout::Rollout(const plant::Plant& plant, plant::Access access)
 }
 
 Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier)
-    : plant_(plant), client_(plant, plant::Access::operate), had_primary_(earlier.had_primary_) {
+    : plant_(plant),
+      access_(plant::Access::operate),
+      client_(plant, access_),
+      had_primary_(earlier.had_primary_) {
   for (const auto& [host, holdings] : earlier.holdings_) {
     const auto found =
         std::ranges::find(plant.hosts, earlier.plant_.hosts[host].name, &plant::Host::name);
@@ -371,10 +377,21 @@ void Rollout::require_shared_folder(std::uint64_t newest, bool changes) {
       plant_.revisions_folder.string(), fmt::join(names, ", ")));
 }
 
+client::Reply Rollout::call_primary(
+    std::uint32_t controller,
+    const std::function<client::Reply(const client::Client&)>& call) const {
+  client::Reply reply = call(client_);
+  if (reply.result != client::Result::unavailable) return reply;
+  const plant::Plant healed = as_healed(plant_);
+  if (healed.controllers[controller].seats == plant_.controllers[controller].seats) return reply;
+  return call(client::Client(healed, access_));
+}
+
 void Rollout::require_forces_kept(const std::string& controller, const OnlineChange& change) const {
   const std::uint32_t index = plant_.controller_index(controller);
   if (status_.controllers[index].forces == 0) return;
-  const client::Reply reply = client_.forces(index);
+  const client::Reply reply =
+      call_primary(index, [&](const client::Client& client) { return client.forces(index); });
   if (!reply.done()) throw std::runtime_error("nothing was changed: " + reply.message);
   for (std::size_t at = 0; at < reply.tags.size(); ++at) {
     if (const auto objection = objection_to_force(change, reply.tags[at].name, reply.values.at(at)))
@@ -399,7 +416,9 @@ std::vector<st::RemovedStep> Rollout::steps_in_the_way(
   for (std::size_t first = 0; first < tags.size(); first += client::kMaxTagsPerRead) {
     const auto some =
         std::span(tags).subspan(first, std::min(tags.size() - first, client::kMaxTagsPerRead));
-    const client::Reply reply = client_.read(index, {some.begin(), some.end()});
+    const client::Reply reply = call_primary(index, [&](const client::Client& client) {
+      return client.read(index, {some.begin(), some.end()});
+    });
     if (!reply.done()) break;
     for (std::size_t at = 0; at < std::min(some.size(), reply.values.size()); ++at) {
       if (reply.values[at] != "TRUE") continue;
@@ -507,7 +526,9 @@ client::Reply Rollout::change_one(std::uint32_t controller, const client::PlantS
       return {.message = "the host of its standby does not have the program"};
     }
   }
-  return client_.deploy(controller, revision);
+  return call_primary(controller, [&](const client::Client& client) {
+    return client.deploy(controller, revision);
+  });
 }
 
 std::jthread Rollout::attend() const {

@@ -115,6 +115,10 @@ class Rollout {
   void note_out_of_reach();
   [[nodiscard]] client::Reply prepare(std::uint32_t host, std::uint64_t revision,
                                       const client::PlantStatus& seen) const;
+  /// Makes a call to a controller's primary, which may be on a host that healing has just added.
+  [[nodiscard]] client::Reply call_primary(
+      std::uint32_t controller,
+      const std::function<client::Reply(const client::Client&)>& call) const;
   [[nodiscard]] client::Reply change_one(std::uint32_t controller, const client::PlantStatus& seen,
                                          std::uint64_t revision) const;
 
@@ -127,6 +131,7 @@ class Rollout {
   std::string change(std::set<std::uint32_t>& controllers, std::uint64_t revision);
 
   const plant::Plant& plant_;
+  const plant::Access access_;
   const client::Client client_;
   client::PlantStatus status_;
   /// By host, for those that answer.

@@ -70,10 +70,10 @@ void Copy::follow_settings() {
   scan_allowance = std::min(scan_allowance, context.timing.period);
 }
 
-bool Copy::take_turn(Instant now) {
+bool Copy::take_turn(schedule::Need need, Instant now) {
   if (now < turn_ends) return true;
   const Timing& timing = context.timing;
-  if (!context.services.crowding.take_turn(timing.period, now)) return false;
+  if (!context.services.crowding.take_turn(need, timing.period, now)) return false;
   turn_ends = now + std::max(timing.period, timing.patience * 2);
   return true;
 }

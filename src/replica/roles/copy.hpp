@@ -136,7 +136,7 @@ struct Copy {
   /// Puts the settings of the image in force, if they are not.
   void follow_settings();
   /// Takes its lane's turn at repairs and moves, unless it has that. False if it must wait.
-  bool take_turn(Instant now);
+  bool take_turn(schedule::Need need, Instant now);
   /// The image now holds `scan`.
   void advance(ScanId scan);
   /// It holds every scan that was released before this epoch, and has no sibling in it yet.

@@ -129,9 +129,9 @@ void Feed::pump(Instant now) {
   const Duration silence = copy_->context.timing.record_retry;
   while (sending()) {
     if (is_bulk && paces_fills_) {
-      next_at_ = transfer_.began + services.crowding.pace_fill(transfer_.sent, transfer_.fragments,
-                                                               copy_->context.timing.period,
-                                                               transfer_.began);
+      next_at_ = transfer_.began +
+                 services.crowding.pace_fill(need_, transfer_.sent, transfer_.fragments,
+                                             copy_->context.timing.period, transfer_.began);
       if (now < next_at_) return;
     }
     if (transfer_.fragments > 1 && !pacer.take(wire::kMaxDatagramBytes, now, can_wait)) {
@@ -260,7 +260,7 @@ void Feed::poll(Instant drained, bool awaited) {
   const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
   const bool is_pressing = paired() || copy_->context.spec.stop_on_standby_loss;
   if (is_record ? copy_->context.services.spare_effort.spend(1)
-                : is_pressing || copy_->context.may_ask(1, now)) {
+                : is_pressing || copy_->context.may_ask(1, now, need_)) {
     send_fragment(std::max<int>(transfer_.fragments, 1) - 1, now);
     copy_->note(Milestone::resent);
   }

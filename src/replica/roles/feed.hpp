@@ -22,7 +22,9 @@ class Feed {
   void set_place(wire::Place place, bool newcomer);
   /// The copy may no longer rescue the controller.
   void disinherit() { standing_ = wire::Standing::learner; }
-  /// Nothing waits for this copy, so its fills go as schedule::Crowding::pace_fill has it.
+  /// What its fills and their repeats are charged to.
+  void set_need(schedule::Need need) { need_ = need; }
+  /// No output waits for this copy, so its fills go as schedule::Crowding::pace_fill has it.
   void pace_fills() { paces_fills_ = true; }
   void announce(wire::Duty duty, Instant now);
   /// The frames that it was to send did not arrive.
@@ -133,6 +135,7 @@ class Feed {
   ByteView record_;
   ScanId record_from_;
   ScanId holds_;
+  schedule::Need need_ = schedule::Need::other;
   bool paces_fills_ = false;
   bool confirmed_ = false;
   bool restarted_ = false;

@@ -911,7 +911,8 @@ Instant Primary::regroup_at() const {
   const Services& services = copy_.context.services;
   const Instant from = since + services.recovery.overload();
   const Instant at = roster_waits_ ? from + timing.suspicion + timing.grace
-                                   : std::max(from + timing.absence, services.crowding.next_turn());
+                                   : std::max(from + timing.absence,
+                                              services.crowding.next_turn(schedule::Need::other));
   // A claim that cannot win would stop the couplers that are left.
   const bool can_win = copy_.roster().is_majority(voters_heard() | roll_call_.voters());
   return at < copy_.due && can_win ? at : kNever;
@@ -953,7 +954,7 @@ Turn Primary::poll(Instant drained) {
   if (!group_.awaited() && alone_from_ == Instant::min()) {
     if (frames_ == Frames::early) release(drained);
     if (drained >= regroup_at() && drained < scan_at()) {
-      copy_.take_turn(drained);
+      copy_.take_turn(schedule::Need::other, drained);
       copy_.regrouped_at = drained;
       return claim();
     }

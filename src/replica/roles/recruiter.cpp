@@ -179,14 +179,18 @@ bool Recruiter::is_in_haste(Instant now) const {
          (is_bare && !copy_.context.services.crowding.is_on(now));
 }
 
+schedule::Need Recruiter::need() const {
+  return group_.size() == 0 && wanted() > 0 ? schedule::Need::first_standby : schedule::Need::other;
+}
+
 bool Recruiter::may_move(Instant now) {
-  return is_in_haste(now) || copy_.take_turn(now);
+  return is_in_haste(now) || copy_.take_turn(need(), now);
 }
 
 void Recruiter::recruit(SeatIndex seat, Instant now) {
   if (group_.find(seat) != nullptr) return;
   if (may_move(now)) return greet(seat, now);
-  reconsider_at_ = std::min(reconsider_at_, copy_.context.services.crowding.next_turn());
+  reconsider_at_ = std::min(reconsider_at_, copy_.context.services.crowding.next_turn(need()));
 }
 
 void Recruiter::greet(SeatIndex seat, Instant now) {
@@ -199,7 +203,9 @@ void Recruiter::greet(SeatIndex seat, Instant now) {
   }
   if (!group_.has_room_to_recruit()) return;
   group_.recruit(seat, now);
-  if (!is_in_haste(now)) group_.find(seat)->pace_fills();
+  Feed& learner = *group_.find(seat);
+  learner.set_need(need());
+  if (!is_in_haste(now)) learner.pace_fills();
 }
 
 /// The heir keeps its right until a learner is ready to take its place.
@@ -347,7 +353,7 @@ void Recruiter::ask_seats(const Planner::Others& known, Duration interval, Insta
   const std::uint64_t seats = copy_.planner.prospects(known);
   // Where there is nobody else to ask, the time that passes ends a stopping host's search.
   if (seats == 0 && context.other_seats() != 0) return;
-  if (!is_pressed() && !context.may_ask(std::popcount(seats), now)) return;
+  if (!is_pressed() && !context.may_ask(std::popcount(seats), now, need())) return;
   copy_.planner.survey(seats, copy_.ledger().edition, interval);
   const Duration rest = std::min(context.timing.period * kScansPerSurvey, kLongestSurveyInterval);
   if (rest > kSurveyInterval) ask_at_ = now + context.services.about(rest);
@@ -364,8 +370,8 @@ void Recruiter::survey(Instant now) {
   const schedule::Crowding& crowding = copy_.context.services.crowding;
   const bool has_vacancy = group_.size() < wanted();
   const bool takes_turns = has_vacancy && crowding.applies() && !is_in_haste(now);
-  if (takes_turns && !has_searched_ && !copy_.take_turn(now)) {
-    survey_at_ = crowding.next_turn();
+  if (takes_turns && !has_searched_ && !copy_.take_turn(need(), now)) {
+    survey_at_ = crowding.next_turn(need());
     return reconsider(now);
   }
   has_searched_ = has_vacancy;

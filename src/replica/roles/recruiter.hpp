@@ -43,6 +43,7 @@ class Recruiter {
   /// It waits for no turn: it is pressed or at risk. So is one that has lost both standbys, or has
   /// never had one, unless the network is crowded.
   [[nodiscard]] bool is_in_haste(Instant now) const;
+  [[nodiscard]] schedule::Need need() const;
   [[nodiscard]] Planner::Others others() const;
   [[nodiscard]] std::size_t wanted() const;
   [[nodiscard]] bool is_closed(SeatIndex seat) const;

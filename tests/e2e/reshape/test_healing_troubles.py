@@ -1,5 +1,6 @@
 """Healing goes on beside a host that has a trouble of its own, and readers keep up with it."""
 
+import signal
 import socket
 import subprocess
 
@@ -30,6 +31,14 @@ class TroublesTest(test_healing.HealingCase):
         for host in seats[:2]:
             self.kill(host)
             self.wait_until_out(host)
+
+    def test_a_deploy_finds_a_stand_in_that_takes_over_while_it_waits_for_the_dead_host(self):
+        seats, _ = self.begin()
+        source = self.folder / "counter.st"
+        source.write_text(source.read_text().replace("Ticks + 1", "Ticks + 2"))
+        self.servers[seats[0]].send_signal(signal.SIGSTOP)
+        self.assertIn("is in effect", self.deploy())
+        self.kill(seats[0])
 
     def test_readers_find_a_stand_in_though_their_host_cannot_take_a_seat(self):
         seats, (blocked, stand_in) = self.begin()
