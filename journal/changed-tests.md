@@ -1002,3 +1002,14 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | The copies of times, and the one-shot with a subscript | As strict. Each former case is now an ordinary test |
 | `ToAShortReadMayStillComeAndThenItsRepeatsIsNoStray` no longer awaits a further request | As strict. Both answers have arrived before the driver reads either |
 | The process tests and the testers' scripts state an `own_watchdog` | As strict. Only their set-up differs. `RollingUpgrade` therefore meets no refusal after its commit. A model tester rolled a plant of 0.8.0 without the key, was refused, and added it with no trip |
+
+### The log, the cache and full disks
+
+| Change | Verdict |
+|---|---|
+| `two_disks_of_five_start_a_machine_unconfirmed.py` | Stricter for the start, which must now be confirmed and run. The confirmed write that it asked for went against docs/api.md, and it now demands the opposite. Its control still demands that write |
+| `test_the_cache_lets_go_of_old_programs` | Weaker: nothing is deleted below 256 MB, so it demands a bound and not a small cache. The bound is real, and `Files.TheCacheLetsGoOfTheOldestProgramsThatNobodyHasLoaded` checks what must stay |
+| `assert_needs_gcc` | As strict. The same words must appear, and only where they appear differs |
+| The two tests of a large controller's log | Stricter |
+| `deploy_holds_up_a_panels_reads.py` | Stricter. As before, a quick refusal passes |
+| The new unit tests, against nine faults that were planted by hand | They missed four, and now catch those too: a file that is deleted before the log has its image again, an image that leaves the log though its file failed, one that leaves before the commit, and shipped code that is built again and not loaded from memory |

@@ -38,11 +38,11 @@ int run() {
   const Session session(plant_file, plant::Access::operate);
   const client::Client& client = session.client;
   const std::uint32_t controller = session.plant.controller_index(controller_name);
-  const client::Reply reply = require_done(release_all ? client.release_all(controller)
-                                           : release   ? client.release(controller, tag)
-                                                       : client.force(controller, tag, value));
-  fmt::print("{}\n", reply.message);
-  return kDone;
+  const client::Reply reply = release_all ? client.release_all(controller)
+                              : release   ? client.release(controller, tag)
+                                          : client.force(controller, tag, value);
+  fmt::print("{}\n", reply.unsaved ? reply.message : require_done(reply).message);
+  return reply.unsaved ? kNotSaved : kDone;
 }
 
 const Registration kForce({

@@ -18,8 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 /// How the names of all that a host keeps beside its log begin. The folder may hold more than that.
-constexpr std::array kOwnNames{"amendments", "audit",     "captures", "drain",
-                               "history",    "revisions", "started-", "tokens."};
+constexpr std::array kOwnNames{"amendments",        "audit",     "captures", "drain",  "history",
+                               "retained.removed-", "revisions", "started-", "tokens."};
 /// Those of them that a host passes on to all others.
 constexpr std::array kSharedNames{"amendments", "tokens."};
 

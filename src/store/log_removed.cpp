@@ -37,7 +37,8 @@ void Log::file_removed() try {
   for (const std::uint32_t controller : std::exchange(to_file_, {})) {
     Entry& entry = entries_.at(controller);
     const Bytes file = log_of(controller, entry);
-    if (disk_.set_aside(file_of(controller), file)) return;
+    // A part of it would keep the last of the disk's room.
+    if (disk_.set_aside(file_of(controller), file)) return disk_.remove_aside(file_of(controller));
     entry.file_digest = digest_of(file);
     os::give_back(entry.image);
     entry.image = Bytes();

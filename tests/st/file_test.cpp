@@ -100,7 +100,8 @@ TEST_F(Files, ACacheThatTakesNothingKeepsNoProgramFromRunning) {
     built.reset();
     CompileOptions shipped = refusing;
     shipped.code_source = [&](const std::string&) { return library; };
-    EXPECT_EQ(step_of(*compile_text(text, shipped)), step);
+    // A build of this text would give another step.
+    EXPECT_EQ(step_of(*compile_text(program_of("n : SINT;", "n := n + 9;"), shipped)), step);
   }
 }
 

@@ -129,6 +129,39 @@ TEST_F(RemovedController, LosesNothingWhereverTheDiskIsFull) {
   }
 }
 
+TEST_F(RemovedController, LeavesNoPartOfItsFileOnAFullDisk) {
+  Log log(disk_);
+  ASSERT_FALSE(log.flush());
+  disk_.capacity = 100;
+  remove_pump(log);
+  EXPECT_TRUE(disk_.aside.empty());
+  disk_.capacity = SIZE_MAX;
+  ASSERT_FALSE(log.flush());
+  EXPECT_EQ(cycle_on_return(), 5);
+}
+
+TEST_F(RemovedController, KeepsItsFileWhileTheLogCannotTakeItBack) {
+  Log log(disk_);
+  remove_pump(log);
+  disk_.capacity = 100;
+  log.take_seat(kPump, {}, 0);
+  ASSERT_TRUE(log.flush());
+  EXPECT_EQ(cycle_on_return(), 5);
+}
+
+TEST_F(RemovedController, StaysInTheLogUntilTheCommit) {
+  disk_ = {};
+  Log log(disk_);
+  log.raise_level(Level::k0_8);
+  save(log, kPump, 5, true);
+  remove_pump(log);
+  EXPECT_TRUE(disk_.aside.empty());
+  EXPECT_EQ(cycle_of(Log(disk_), kPump), 5);
+  log.raise_level(Level::k0_9);
+  for (int turn = 0; turn < 2; ++turn) ASSERT_FALSE(log.flush());
+  EXPECT_EQ(disk_.aside.size(), 1);
+}
+
 TEST_F(RemovedController, IsLikeALostDiskWithoutItsFile) {
   Log log(disk_);
   remove_pump(log);

@@ -30,17 +30,26 @@ client::Reply change_forces(SeatVisit& visit, ForceCommand command, const replic
   request->force_entry = force;
   // A released variable keeps its value, but a button must not stay on.
   if (command != ForceCommand::set) release_buttons(visit, request->bytes);
-  const client::Reply reply = visit.submit(request, [&] {
+  client::Reply reply = visit.submit(request, [&] {
     client::Reply made = visit.perform(request);
     if (!made.done() || !request->force_refused) return made;
     return client::Reply{.result = client::Result::refused, .message = std::move(refusal)};
   });
-  if (!visit.repeated()) return saying(reply, std::move(success));
-  std::vector<replica::Force> forces;
-  if (!fetch_forces(visit, forces).done()) return saying(reply, kRepeat);
-  return saying(reply, still_holds(command, force, forces)
-                           ? std::move(success)
-                           : fmt::format("{} It has been undone since.", kRepeat));
+  if (visit.repeated()) {
+    std::vector<replica::Force> forces;
+    if (!fetch_forces(visit, forces).done()) return saying(reply, kRepeat);
+    if (!still_holds(command, force, forces))
+      return saying(reply, fmt::format("{} It has been undone since.", kRepeat));
+  }
+  if (command != ForceCommand::set || !reply.done() || reply.copies != 0)
+    return saying(reply, std::move(success));
+  // Only a stored force makes the controller come back stopped.
+  reply.message = success +
+                  ". NO DISK has this force, so the machine may run without it after a power cut. "
+                  "Free or mend the disks of its hosts, and repeat the force.";
+  reply.result = client::Result::unknown;
+  reply.unsaved = true;
+  return reply;
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ class DataFolderTest(test_reshape.ReshapeCase):
         (self.folder / "keys" / "plant.id").unlink()
         self.deploy("--stopped")
         self.run_host(lambda: self.run_vplc("token", self.plant, "issue", "guest", "--file", token))
+        (self.data / "retained.removed-7").write_text("the values of a removed controller")
         for name in ("keys", "revisions"):
             shutil.rmtree(self.folder / name)
         self.run_vplc("check", self.plant)
@@ -38,6 +39,7 @@ class DataFolderTest(test_reshape.ReshapeCase):
         self.assertFalse((self.data / "revisions" / "1.json").exists())
         self.assertIn("another plant", self.alarms())
         self.assertEqual(len(list(self.data.glob("foreign-*/revisions/1.json"))), 1)
+        self.assertEqual(len(list(self.data.glob("foreign-*/retained.removed-7"))), 1)
 
     def test_it_does_not_go_back_to_a_folder_that_an_option_had_replaced(self):
         self.start("field", self.plant, "field")

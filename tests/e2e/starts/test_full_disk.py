@@ -35,13 +35,17 @@ class FullDiskTest(PlantCase):
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
         self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
 
-    def test_a_stop_that_no_disk_has_says_so(self):
+    def test_a_stop_or_force_that_no_disk_has_says_so(self):
         for host in self.hosts.values():
             resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
         self.wait_for(lambda: str(self.status()["hosts"]).count("refuses writes") >= 3, "alarms")
         done = self.run_vplc("stop", self.plant, "line", statuses=(3,))
         self.assertIn("Its outputs are at their safe values. NO DISK has", done.stdout)
         self.run_vplc("start", self.plant, "line")
+        done = self.run_vplc("force", self.plant, "line", "Scans", "7", statuses=(3,))
+        self.assertIn("Scans is forced to 7. NO DISK has", done.stdout)
+        self.assertEqual(self.read("line", "Scans"), 7)
+        self.run_vplc("force", self.plant, "line", "--release-all")
 
     def test_a_resume_says_that_disks_refuse_writes(self):
         # So that host1 has a newer state than host2.
