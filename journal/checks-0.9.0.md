@@ -76,5 +76,7 @@ The turns do explain the takeovers, which were [regroups that the drill miscount
 | 652dda95, on another machine | `OldCommands.test_only_their_stops_count` | [The hosts overtook a deploy](bugs/hosts-overtake-a-deploy.md) |
 | d1bc850d, seeds 1000 to 1300 of each family | `overlap` 1073 missed a deadline, as it does with 0.8.0 | Two hosts of three stalled together |
 | The same | `rubato` 1085 gave `wrong_time` | A false finding. The check of pace began at a frame that the network had held up for 97 ms |
+| d1bc850d | Lint | One finding of clang-tidy in a test |
+| d1bc850d, beside a load of 50 on 32 CPUs | `test_fault_tour` | A takeover with no fault fell into the cut of the filler's first cable. The successor got no connection there, and locked the `stay_safe` filler. Four runs on less busy CPUs passed. The takeover is not traced |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. It now starts only one whose run began from a scan with forces.

@@ -15,4 +15,4 @@
 
 - **Cause.** Not traced. It is older than the head start. Without that change, 34 of the 80 runs were over the first limit, where 25 are now. But only one was over the second, with 1.15.
 - **Fix.** Not tried.
-- **Test.** None. To see it, run that test's plant for a part of a period more before the pause.
+- **Test.** `KnownBugRecovery.APauseAtAnyPhaseLeavesNoStorm`.

@@ -1,4 +1,6 @@
 // A plant that shares one machine, whose CPUs are all taken away now and then.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -82,6 +84,24 @@ TEST(Recovery, APauseOfAnyLengthMovesNoControllerAndLeavesNoStorm) {
     plant.run_periods(50);
     EXPECT_EQ(plant.count(Milestone::claimed), 0U);
   }
+}
+
+// pause-triples-the-frames.md
+TEST(KnownBugRecovery, APauseAtAnyPhaseLeavesNoStorm) {
+  constexpr double kLength = 1.3;
+  double most = 0;
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    SharedMachine plant(2);
+    const auto usual = static_cast<double>(plant.field_datagrams_in(5));
+    plant.run_periods(tenth / 10.0);
+    plant.world.excuse_deadlines();
+    plant.stop_all(0, kLength);
+    most = std::max(most, static_cast<double>(plant.field_datagrams_in(kLength + 5)) / usual);
+    plant.run_periods(50);
+    EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+  }
+  EXPECT_LT(most, 3.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, 1.75), "most");
 }
 
 TEST(Recovery, ADeathAmidEndlessStallsIsTakenOverWithinFivePeriods) {
