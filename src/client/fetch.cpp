@@ -20,6 +20,7 @@ namespace {
 
 constexpr long kBufferBytes = 4096;
 constexpr int kHttpOk = 200;
+constexpr int kHttpTooManyRequests = 429;
 constexpr Duration kLongestSleep = std::chrono::hours(1);
 /// With no connection by then, the other network is tried as well.
 constexpr Duration kHeadStart = std::chrono::milliseconds(30);
@@ -271,6 +272,7 @@ class Request {
     if (!fetch_.twin) return;
     second_at_ = Instant::clock::now() + kHeadStart;
     doubt_at_ = Instant::clock::now() + kPatienceWithAnswer;
+    answer_due_at_ = doubt_at_ + fetch_.usual_wait;
   }
 
   Request(const Request&) = delete;
@@ -295,8 +297,8 @@ class Request {
       if (chosen_ == nullptr && ways_.at(first_).time_to_connect() == Duration()) begin(!first_);
     }
     if (now >= doubt_at_) {
-      doubt_at_ = kNever;
-      doubt_the_only_way();
+      doubt_at_ = now < answer_due_at_ ? answer_due_at_ : kNever;
+      doubt_the_only_way(now);
     }
     return std::min(second_at_, doubt_at_);
   }
@@ -309,8 +311,10 @@ class Request {
     Fetched ended = way.mapped().conclude(key, code);
     if (!fetch_.twin) return ended;
     const bool has_worked = code == CURLE_OK || code == CURLE_WRITE_ERROR;
-    // The first way may yet be answered, and its failure is the one that counts.
-    if (by_twin == repeated_by_twin_ && !has_worked) return std::nullopt;
+    // The first way may yet be answered, and its failure is the one that counts. It may itself be
+    // what leaves the server no room for the repeat.
+    if (by_twin == repeated_by_twin_ && (!has_worked || ended.status == kHttpTooManyRequests))
+      return std::nullopt;
     if (chosen_ == &way.mapped() || by_twin == repeated_by_twin_) {
       twin_goes_first = by_twin == has_worked;
       return ended;
@@ -326,14 +330,14 @@ class Request {
   }
 
  private:
-  void doubt_the_only_way() {
+  void doubt_the_only_way(Instant now) {
     if (ways_.size() != 1) return;
     const auto& [by_twin, way] = *ways_.begin();
     // A handshake has full packets too.
     if (chosen_ == nullptr) return begin(!by_twin);
     const bool may_repeat =
         fetch_.may_repeat || (fetch_.method == "GET" && !fetch_.at_most_once && !fetch_.on_data);
-    if (!may_repeat || way.has_begun_answer()) return;
+    if (!may_repeat || now < answer_due_at_ || way.has_begun_answer()) return;
     repeated_by_twin_ = !by_twin;
     ways_.try_emplace(!by_twin, multi_, fetch_, !by_twin, repeat_);
   }
@@ -349,6 +353,7 @@ class Request {
   int begun_ = 0;
   Instant second_at_ = kNever;
   Instant doubt_at_ = kNever;
+  Instant answer_due_at_ = kNever;
   const Transfer* chosen_ = nullptr;
   /// The way by which the request is sent a second time, if it is, and that once it has connected.
   std::optional<bool> repeated_by_twin_;

@@ -49,6 +49,8 @@ struct Fetch {
   bool at_most_once = false;
   /// Like a GET, it may reach the server twice.
   bool may_repeat = false;
+  /// A sound server may wait so long before it answers, so that much silence causes no repeat.
+  Duration usual_wait{};
   /// A connection that it opens ends with a reset. After an orderly end, the kernel would go on
   /// sending a request that was given up.
   bool resets = false;

@@ -26,6 +26,9 @@ Fetch fetch_of(const plant::Plant& plant, const Credentials& own, std::uint32_t 
   // A change goes by the connection of the question before it.
   fetch.resets = is_change(call.verb) || asks_for_id(call.verb);
   fetch.is_urgent = is_stop(call) || call.leads_to_stop;
+  // A read waits for the next scan.
+  if (subject_of(call.verb) == Subject::controller)
+    fetch.usual_wait = plant.controllers[call.subject].period;
   if (call.verb == Verb::programs) {
     // Before the first deploy it has all sources, in base64.
     constexpr std::size_t kMostBytes = 384U << 20;

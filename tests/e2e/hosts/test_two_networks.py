@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from pymodbus.exceptions import ModbusException
 
@@ -171,3 +172,19 @@ class OnePortTest(NetworksCase):
             self.hosts[before["primary"]].kill()
             self.wait_for(lambda: any(each["epoch"] > before["epoch"] and not each["safe"]
                                       for each in events()), "outputs of the next primary")
+
+
+class SlowReadsTest(NetworksCase):
+    def write_plant(self):
+        segment = f'segment = {{ address = "{self.prefix("a")}9:4200", couplers = ["4/4"] }}'
+        self.write_small_plant(PROGRAM, f'period = "2s"\n{segment}\n')
+        self.describe_networks()
+
+    def test_reads_that_wait_for_a_scan_do_not_crowd_each_other_out(self):
+        self.start("field", self.plant, "field")
+        self.start_hosts()
+        self.wait_for(lambda: self.read("line", "Version") == 1, "the first scan")
+        most_at_once = 16
+        with ThreadPoolExecutor(most_at_once) as pool:
+            versions = pool.map(lambda _: self.read("line", "Version"), range(2 * most_at_once))
+            self.assertEqual(set(versions), {1})
