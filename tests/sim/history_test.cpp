@@ -39,6 +39,10 @@ TEST(Histories, DegradeNoScanWhenASeatClosesJustAsItIsPaired) {
   }
 }
 
+TEST(Histories, KillNoSwitchOfOnePortSegmentsAfterTheStormHasEnded) {
+  expect_sound("crossed", 901364);
+}
+
 TEST(Histories, AreTheSameEveryTime) {
   const auto trace_of = [](std::uint64_t seed) {
     std::string text;

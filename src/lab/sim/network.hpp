@@ -93,7 +93,11 @@ class Network {
   /// From now on that machine's cable passes so many packets a second each way, after a burst of
   /// kBurstPackets. Those that would wait longer than `longest_wait` are dropped.
   void limit_packets(const Node& node, std::uint64_t per_second, Duration longest_wait);
-  void mend() { impairments_.clear(); }
+  void mend() {
+    impairments_.clear();
+    ++mendings_;
+  }
+  [[nodiscard]] std::uint64_t mendings() const { return mendings_; }
 
  private:
   /// One direction of a cable with a limit of packets.
@@ -121,6 +125,7 @@ class Network {
   std::span<const NamedAddress> one_port_;
   std::multimap<Address, std::pair<Node*, Socket*>> ports_;
   std::vector<Impairment> impairments_;
+  std::uint64_t mendings_ = 0;
   std::map<const Node*, Gate> ways_out_;
   std::map<const Node*, Gate> ways_in_;
   std::deque<Packet> packets_;

@@ -25,7 +25,11 @@ void spoil_one_network(Trial& trial) {
   trial.tell(fmt::format("in {}, a {} of network {} loses {} for {}", format_duration(wait),
                          is_switch ? "switch" : "cable", kNetworkNames[network], harm.loss,
                          format_duration(length)));
-  world.timeline().after(wait, [&world, harm = harm, length]() mutable {
+  // A segment with one port needs its network, so this fault must not begin after a storm's end.
+  const bool is_vital = trial.shape.one_port;
+  const std::uint64_t mendings = world.network().mendings();
+  world.timeline().after(wait, [&world, harm = harm, length, is_vital, mendings]() mutable {
+    if (is_vital && world.network().mendings() != mendings) return;
     harm.until = world.now() + length;
     world.network().impair(harm);
   });
