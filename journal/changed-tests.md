@@ -1013,3 +1013,13 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | The two tests of a large controller's log | Stricter |
 | `deploy_holds_up_a_panels_reads.py` | Stricter. As before, a quick refusal passes |
 | The new unit tests, against nine faults that were planted by hand | They missed four, and now catch those too: a file that is deleted before the log has its image again, an image that leaves the log though its file failed, one that leaves before the commit, and shipped code that is built again and not loaded from memory |
+### Links through changes, full packets and capacity
+
+| Change | Verdict |
+|---|---|
+| `ASlowControllerThatNeedsMoreThanItsFifthOfTheLinkDoesNotFit` | Stricter. It also checks the reason, and that a faster link fits |
+| `AreValidWithinThreePeriodsOfTheNetworksReturn` | As strict. It has the same history and bound, and is now an ordinary test |
+| `one_network_that_drops_full_packets_blinds_commands.py` | Stricter. It also demands the alarm |
+| Thirteen rows left `tests/open/bugs.py` | As strict. Their scripts stay, and must now pass |
+| `StayValidOnAHostThatHasMissedTheirSendersMove` restarts the outdated host, and excuses deadlines | It was weaker, since the excuse also covered the takeover. It now ends before that |
+| `crossed` [begins no fault of a network after the storm's end](bugs/simulated-switch-dies-after-the-storm.md), if segments have one port | Made by this reader, so it has had no second one. It drops only a fault that fell into the time for recovery |

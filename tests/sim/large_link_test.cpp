@@ -209,6 +209,7 @@ TEST(Links, StayValidOnAHostThatHasMissedTheirSendersMove) {
     plant.host(3).start();
     ASSERT_TRUE(world.run_until([&] { return world.all_at_home(); }, 20s));
     world.run_for(2s);
+    world.hold_deadlines();
     dies ? plant.host(1).crash() : plant.host(1).set_presence(replica::Presence::draining);
     ASSERT_TRUE(world.run_until([&] { return world.primary(1) == 3U; }, 2s));
     const auto lapses = [&] { return world.status(1).silent_feeds != 0; };
