@@ -885,6 +885,15 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 
 ## 0.9.0, by second readers
 
+### Half runs, pulses and deaf adapters
+
+| Change | Verdict |
+|---|---|
+| `standbys_death_loses_a_devices_pulses.py` gave way to `LateEdges.NoPulseIsLostWhenAnyHostButThePrimaryDies` | As strict in its demand, but weaker in its reach: the simulator has its own Modbus driver. `ModbusDriver.AfterItsLeaseItOnlyReadsAndOnlyForAsLongAsItMay` covers the real one, and no test now covers both together |
+| `RunBarrier.APowerCutFindsWholeRunsOfATaskThatRestsOftenEnough` has the rules of 0.8 | As strict. It still shows when a state is saved, and `…OfASlowerTask` demands whole runs under the rules of 0.9 |
+| `ACopyBetweenTimesAndOtherBytesIsRefusedOrNamed` takes an address | As strict. Its former program must now get the converted bytes, which asks for more than a warning |
+| `program_runs_on_beside_a_deaf_adapter.py` has a status that always says "run" | Stricter, with the same 75 scans. It now runs on one CPU, since a stall of the mock's CPU alone added to the count |
+
 ### The page, the history, the auditor and regroups
 
 | Change | Verdict |

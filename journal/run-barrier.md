@@ -59,11 +59,25 @@ The objection to undoing a run holds only once something else depends on it. Unt
 | **Copy as a run begins, and give the copy up at the first sign that it is seen** | Chosen |
 
 Each slice takes a digest of the shared variables before and after itself. Once a scan would not do, since a quick task can take a request and clear it in the same scan. The primary gives the copy up with a patch if a write or a press touches its variables. Comparing values would miss a write of just what the run had left.
-Clients and links may have read a value that is then undone, as they may after any power cut.
+It also gives it up if the copy lacks a forced value, or one that a link has sent. Clients may have read a value that is then undone, as they may after any power cut.
+A resume works its patches out from an image that it has read, so the primary turns it away if the copy has been given up since. [A tester found these gaps](bugs/undoing-a-run-undoes-more.md).
 
 The copy lies behind the task's record, and the layout names it. So it is stored, and a start with an edited program finds it too. So does the deploy that mends a fault.
 
 It costs a copy of up to 256 KB for each run, and two passes over up to 64 KB for each slice. Those variables take twice the memory, disk and replication.
+
+These are the mean scans that `vplc check --measure` gave for a 2 ms controller with one continuous task, whose own work is next to nothing. The machine was shared and busy.
+
+| The task has | With no copy | With a digest of one chain | Of four chains, as now |
+|---|---|---|---|
+| 64 bytes of each kind | 0.1 µs | 0.1 µs | 0.1 µs |
+| 254 KB retained, and a run in each scan | 0.1 µs | 5.7 µs | 8.2 µs |
+| 62 KB shared, and a run in each scan | 0.1 µs | 14.5 µs | 4.2 µs |
+| 62 KB shared, and runs of many slices | 0.9 µs | 30.6 µs | 8.5 µs |
+| Both, and a run in each scan | 0.1 µs | 20.9 µs | 9.6 µs |
+
+The second row's code is the same in both columns, so it shows the noise. With one chain, the primary's process took 188 to 205 µs of CPU for each scan in the last four rows, against 141 to 168 µs with no copy.
+One chain waits for each multiplication, and sixteen such tasks would have taken a quarter of the period. A task that always fits into its slice has neither copy nor digest.
 
 ## What it costs
 

@@ -2,6 +2,7 @@
 
 #include "api/tag_value.hpp"
 #include "plant/scratch.hpp"
+#include "st/run_copy.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::api {
@@ -56,6 +57,24 @@ TEST_F(WarmRestart, UndoesNoWriteToWhatIsRetained) {
   EXPECT_EQ(read("Count"), "70000");
   EXPECT_EQ(read("Kept"), "TRUE");
   EXPECT_EQ(read("Lamp"), "FALSE");
+}
+
+TEST_F(WarmRestart, TouchesTheMarkOfACopyOnlyIfItUndoesARun) {
+  write_file(folder_ / "line.st", R"(
+PROGRAM Line VAR RETAIN Count : DINT; END_VAR
+WHILE TRUE DO Count := Count + 1; END_WHILE; END_PROGRAM
+CONFIGURATION C TASK T(CONTINUOUS := TRUE); PROGRAM L WITH T : Line; END_CONFIGURATION)");
+  program_ = st::compile({folder_ / "line.st"}, {.cache_folder = folder_});
+  image_.assign(program_->initial_image().begin(), program_->initial_image().end());
+  loaded_ = {program_, std::make_shared<Bytes>(image_)};
+  const std::uint32_t at = st::run_copies_of(*program_).front().offset;
+  for (const st::RunCopy::Mark mark : {st::RunCopy::usable, st::RunCopy::unusable}) {
+    image_[at] = mark;
+    const Bytes patches = warm_restart_patches(loaded_, image_);
+    image_[at] = st::RunCopy::barred;
+    apply(patches);
+    EXPECT_EQ(image_[at] != st::RunCopy::barred, mark == st::RunCopy::usable);
+  }
 }
 
 }  // namespace

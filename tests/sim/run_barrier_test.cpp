@@ -251,6 +251,12 @@ TEST(RunBarrier, APowerCutFindsWholeRunsOfASlowerTask) {
   EXPECT_EQ(torn_by_power_cuts("INTERVAL := T#600ms", 32000), 0);
 }
 
+std::int32_t after_restart(Line& line, const Edition& edition, const std::string& name) {
+  Bytes restarted = *edition.initial_image;
+  st::warm_restart(*edition.program, *edition.program).apply(line.read(false), restarted, nullptr);
+  return line.value(name, restarted);
+}
+
 TEST(RunBarrier, NoRestartBringsBackAPressThatARunBeganWith) {
   const Programs programs = compile(
       "TASK T(CONTINUOUS := TRUE, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1600);");
@@ -267,9 +273,7 @@ TEST(RunBarrier, NoRestartBringsBackAPressThatARunBeganWith) {
   line.host(line.world.primary(0).value())
       .submit({0, press, 3s, [&](Outcome end, const Request& /*request*/) { outcome = end; }});
   for (int look = 0; look < 60; ++look) {
-    Bytes restarted = *programs[0].initial_image;
-    st::warm_restart(program, program).apply(line.read(false), restarted, nullptr);
-    EXPECT_EQ(line.value("A.Wrong", restarted) >> kBit, 0) << look;
+    EXPECT_EQ(after_restart(line, programs[0], "A.Wrong") >> kBit, 0) << look;
   }
   EXPECT_EQ(outcome, Outcome::done);
 }
@@ -292,6 +296,66 @@ TEST(RunBarrier, NoPowerCutUndoesAWriteInTheMiddleOfARun) {
     line.run_periods(500);
     // The next run has taken one more.
     EXPECT_EQ(line.value("A.Stock"), stock - 1);
+  }
+}
+
+TEST(RunBarrier, NoRestartUndoesAForceInTheMiddleOfARun) {
+  const Programs programs = compile(
+      "TASK T(INTERVAL := T#20s, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1000000);");
+  Line line(programs, 1);
+  line.run_periods(100);
+  ASSERT_EQ(after_restart(line, programs[0], "A.Stock"), 0);
+  const auto force = [&](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = 1;
+    request.force_command = replica::ForceCommand::set;
+    request.force_entry = {programs[0].program->find_tag("A.Stock").region.offset, 4, 0xff, {77}};
+  };
+  ASSERT_EQ(line.world.call(line.world.primary(0).value(), {0, force, 3s}), Outcome::done);
+  EXPECT_EQ(after_restart(line, programs[0], "A.Stock"), 77);
+}
+
+/// Its first run faults after 500 ms.
+constexpr std::string_view kEndless =
+    "TASK T(CONTINUOUS := TRUE, SLICE := 1000); PROGRAM A WITH T : Mover(Rounds := 1000000);";
+
+TEST(RunBarrier, AChangeThatWaitsForARunUndoesItIfItFaults) {
+  const Programs programs = compile(kEndless);
+  Line line(programs, 1);
+  line.judged = false;
+  line.run_periods(20);
+  ASSERT_EQ(line.value("A.Stock"), -1);
+  ASSERT_EQ(line.change(), Outcome::done);
+  EXPECT_EQ(line.value("A.Stock"), 0);
+}
+
+TEST(RunBarrier, AResumeThatUndoesARunIsTurnedAwayOnceThatWouldUndoMore) {
+  const Programs programs = compile(kEndless);
+  const st::Program& program = *programs[0].program;
+  enum Between : std::uint8_t { nothing, earlier_write, write_in_its_scan, other_resume };
+  for (const Between between : {nothing, earlier_write, write_in_its_scan, other_resume}) {
+    Line line(programs, 1);
+    line.judged = false;
+    line.run_periods(300);
+    std::uint64_t id = 0;
+    const auto write = [&](Request& request) {
+      request.kind = Request::Kind::write;
+      request.id = ++id;
+      wire::append_patch(request.bytes, {program.find_tag("A.Stock").region.offset, 1, Bytes{0}});
+    };
+    const auto resume = [&](Request& request) {
+      write(request);
+      request.command = replica::RunCommand::run;
+      wire::append_patch(request.bytes, {st::run_copies_of(program)[0].offset, 0xff, Bytes{0}});
+    };
+    const std::uint32_t primary = line.world.primary(0).value();
+    if (between == earlier_write) line.world.call(primary, {0, write, 3s});
+    if (between == write_in_its_scan)
+      line.host(primary).submit({0, write, 3s, [](Outcome /*end*/, const Request& /*request*/) {}});
+    if (between == other_resume) line.world.call(primary, {0, resume, 3s});
+    EXPECT_EQ(line.world.call(primary, {0, resume, 3s}),
+              between == nothing ? Outcome::done : Outcome::not_primary)
+        << int{between};
   }
 }
 

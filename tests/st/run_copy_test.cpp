@@ -18,12 +18,14 @@ using namespace std::chrono_literals;
 constexpr std::string_view kSource = R"(
 TYPE Bin : STRUCT Parts : ARRAY[0..3] OF DINT; END_STRUCT END_TYPE
 VAR_GLOBAL RETAIN Ticks : DINT; Stock : {} := 100; Bins : Bin; Lent, Given : DINT; END_VAR
-VAR_GLOBAL Request : BOOL; END_VAR
+VAR_GLOBAL Request : BOOL; Table : ARRAY[0..44] OF BYTE; END_VAR
 FUNCTION_BLOCK Count VAR_IN_OUT It : DINT; END_VAR VAR_OUTPUT Out : DINT; END_VAR
 VAR RETAIN Calls : DINT; END_VAR
     It := It + 1; Calls := Calls + 1; Out := Calls;
 END_FUNCTION_BLOCK
-PROGRAM Quick VAR Seen : BOOL; END_VAR Ticks := Ticks + 1; Seen := Request; Request := FALSE; END_PROGRAM
+PROGRAM Quick VAR Seen : BOOL; END_VAR
+    Ticks := Ticks + 1; Seen := Request OR Table[0] > 0; Request := FALSE;
+END_PROGRAM
 PROGRAM Mover VAR K, Sum : DINT; Counter : Count; END_VAR VAR RETAIN Shipped : DINT; END_VAR
     Stock := Stock - 1;
     Bins.Parts[K MOD 1] := Bins.Parts[0] + 1;
@@ -106,9 +108,13 @@ TEST_F(HalfRun, AnEditedProgramGetsItUndoneByAStartOrAfterAFault) {
 }
 
 TEST_F(HalfRun, ItStaysOnceAnotherTaskMayHaveActedOnIt) {
-  load("Request := TRUE;");
-  scan(3);
-  EXPECT_EQ(restarted("Stock"), 99);
+  // The digest takes these places in different ways.
+  for (const char* change : {"Request := TRUE;", "Table[9] := 1;", "Table[17] := 1;",
+                             "Table[25] := 1;", "Table[33] := 1;", "Table[44] := 1;"}) {
+    load(change);
+    scan(3);
+    EXPECT_EQ(restarted("Stock"), 99) << change;
+  }
 }
 
 TEST_F(HalfRun, ItStaysIfAHostHasBarredItsCopy) {

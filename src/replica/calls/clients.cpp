@@ -172,13 +172,16 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, Hold hol
 
 bool Clients::hold_for_runs(Image& image, const Edition& newest) {
   bool any = false;
+  // The scan after a fault gives the run up. Only then does a change undo it.
+  const bool has_faulted_run =
+      image.ledger().fault() && st::has_run_flag(image.program(), st::kMidRun);
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting) continue;
     if (request.kind == Request::Kind::read) {
       any = any || request.between_runs;  // It gets the image as the scan leaves it.
     } else if ((request.between_runs || can_change(request, image.ledger(), newest)) &&
-               has_run_to_end(image)) {
+               (has_faulted_run || has_run_to_end(image))) {
       entry.stage = Stage::held;
       any = request.has_met_a_run = true;
     }
@@ -327,13 +330,40 @@ void Clients::change_program(Image& image, const Editions& editions) {
     image.set(ledger.fault_site, UINT32_MAX);  // It names a place in the old program.
     break;
   }
+  // This looks at other entries, which `finish_where` does not allow.
+  for (Entry& entry : entries()) {
+    if (entry.stage == Stage::waiting && undoes_too_much(*entry.request, image, editions))
+      entry.refusal = Outcome::not_primary;
+  }
   finish_where([&](Entry& entry) -> MaybeOutcome {
-    const bool stale = entry.stage == Stage::waiting && !fits(*entry.request, ledger);
+    const bool stale = entry.stage == Stage::waiting &&
+                       (!fits(*entry.request, ledger) || entry.refusal == Outcome::not_primary);
     const std::optional<ProgramChange>& change = entry.request->change;
     if (stale && change && entry.refusal) return entry.refusal;
     if (stale && change && change->active_step != nullptr) return Outcome::step_active;
     return stale ? MaybeOutcome(Outcome::not_primary) : std::nullopt;
   });
+}
+
+bool Clients::undoes_too_much(const Request& request, Image& image,
+                              const Editions& editions) const {
+  const Ledger& ledger = image.ledger();
+  if (request.command != RunCommand::run || is_repeat(request, ledger)) return false;
+  for (const st::RunCopy& copy : st::run_copies_of(*editions.find(ledger.edition)->program)) {
+    // A resume clears the mark of each copy that it has taken values from.
+    const auto clears_mark = [&](const wire::Patch& patch) {
+      return copy.offset - patch.offset < patch.bytes.size();
+    };
+    const auto writes_there = [&](const Entry& other) {
+      return other.stage == Stage::waiting && writes_values(*other.request) &&
+             writes_variable_of(copy, other.request->bytes);
+    };
+    if (wire::any_patch(request.bytes, clears_mark) &&
+        (!ledger.fault() || image.program()[copy.offset] != st::RunCopy::usable ||
+         std::ranges::any_of(entries(), writes_there)))
+      return true;
+  }
+  return false;
 }
 
 MaybeOutcome Clients::judge(Request& request, Image& image, Instant now, bool winds_down) {

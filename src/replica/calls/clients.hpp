@@ -107,6 +107,9 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
+  /// Whether it is a resume that undoes half a run, from an image that is outdated or soon will be.
+  [[nodiscard]] bool undoes_too_much(const Request& request, Image& image,
+                                     const Editions& editions) const;
   /// Why a write that is no repeat does not enter this scan, if it does not.
   std::optional<Outcome> judge(Request& request, Image& image, Instant now, bool winds_down);
   /// Makes a write that has been judged, and gives the patches that it has applied.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "st/links.hpp"
 #include "st/presses.hpp"
 #include "wire/patch.hpp"
 
@@ -36,12 +37,47 @@ std::uint64_t longest_run(std::span<const st::SlicedTask> tasks, ByteView image)
   return longest;
 }
 
+/// Whether the copy has other bits than those of the patch.
+bool would_undo(const st::RunCopy& copy, ByteView image, const wire::Patch& patch) {
+  std::uint32_t saved_at = copy.offset + 1;
+  for (const Region& variable : copy.variables) {
+    const auto end = std::min<std::size_t>(variable.end(), patch.offset + patch.bytes.size());
+    for (std::size_t at = std::max(variable.offset, patch.offset); at < end; ++at) {
+      const std::uint8_t saved = image[saved_at + (at - variable.offset)];
+      if (((saved ^ patch.bytes[at - patch.offset]) & patch.mask) != 0) return true;
+    }
+    saved_at += variable.size;
+  }
+  return false;
+}
+
+/// Whether the copy lacks a value that a force has set, or that a link may have passed on.
+bool is_outdated(const st::RunCopy& copy, Image& image, const st::Links* links) {
+  const ByteView variables = image.program();
+  const auto is_forced = [&](const Force& force) {
+    return would_undo(copy, variables,
+                      {force.offset, force.mask, ByteView(force.value).first(force.size)});
+  };
+  const auto is_sent = [&](const st::Outlet& outlet) {
+    const auto [offset, size] = outlet.end.region;
+    return would_undo(copy, variables, {offset, outlet.end.mask, variables.subspan(offset, size)});
+  };
+  return std::ranges::any_of(image.ledger().active_forces(), is_forced) ||
+         (links != nullptr && std::ranges::any_of(links->outlets, is_sent));
+}
+
 }  // namespace
 
 bool has_run_to_end(Image& image) {
   const Ledger& ledger = image.ledger();
   return (!ledger.halted() || ledger.awaits_inputs()) &&
          st::has_run_flag(image.program(), st::kMidRun);
+}
+
+bool writes_variable_of(const st::RunCopy& copy, ByteView patches) {
+  return wire::any_patch(patches, [&](const wire::Patch& patch) {
+    return copy.overlaps({patch.offset, static_cast<std::uint32_t>(patch.bytes.size())});
+  });
 }
 
 void RunSteering::await_rest(const Edition& running, Duration period, bool is_ending) {
@@ -80,15 +116,12 @@ ByteView RunSteering::spoil_copies(Image& image, const st::Program& program,
     const auto is_pressed = [&](const Press& press) {
       return copy.overlaps({press.button.offset(), 1});
     };
-    const auto is_written = [&](ByteView write) {
-      return wire::any_patch(write, [&](const wire::Patch& patch) {
-        return copy.overlaps({patch.offset, static_cast<std::uint32_t>(patch.bytes.size())});
-      });
-    };
+    const auto is_written = [&](ByteView write) { return writes_variable_of(copy, write); };
     if (std::ranges::any_of(image.ledger().presses.all(), is_pressed)) {
       put(image, patches, copy.offset, st::RunCopy::barred);
     } else if (image.program()[copy.offset] == st::RunCopy::usable &&
-               std::ranges::any_of(writes, is_written)) {
+               (std::ranges::any_of(writes, is_written) ||
+                is_outdated(copy, image, program.links()))) {
       put(image, patches, copy.offset, st::RunCopy::unusable);
     }
   }

@@ -12,6 +12,9 @@ namespace vplc::replica {
 /// an operator's stop or a fault lets a run be given up.
 bool has_run_to_end(Image& image);
 
+/// Whether the patches set any of the variables that the copy is of.
+bool writes_variable_of(const st::RunCopy& copy, ByteView patches);
+
 /// What a primary tells the tasks that run in slices. It speaks by patches of the image, as a
 /// client's write does, so that a replay does the same.
 class RunSteering {
@@ -28,8 +31,9 @@ class RunSteering {
   /// last until the next call.
   ByteView steer(Image& image, std::optional<std::uint32_t> late_mark);
 
-  /// No restart may undo a client's write, or bring a press back. So this gives up the
-  /// st::RunCopy of any variable that has one. It applies and returns its patches as `steer` does.
+  /// No restart may undo a client's write or force, take back what a link has passed on, or bring a
+  /// press back. So this gives up any st::RunCopy that would. It applies and returns its patches as
+  /// `steer` does.
   ByteView spoil_copies(Image& image, const st::Program& program, std::span<const ByteView> writes);
 
  private:

@@ -99,7 +99,8 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (orders.hurries && !ledger.halted()) [[unlikely]]
     late_mark = st::late_mark_of(*edition.program);
   input.writes = clients.apply_writes(image, devices, input.began, late_mark);
-  if (may_press) {
+  // A link may have passed on a part of the run that is under way.
+  if (may_press || (exchange != nullptr && st::has_run_flag(image.program(), st::kMidRun))) {
     input.writes =
         clients.apply_presses(image, *copy.context.edition_of(ledger).program, input.writes);
   }

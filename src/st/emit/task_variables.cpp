@@ -11,7 +11,7 @@ namespace vplc::st {
 namespace {
 
 /// A run begins with a copy of the first, and each slice reads the second twice. Each takes up to
-/// about 20 µs.
+/// about 10 µs.
 constexpr std::uint64_t kMostKeptBytes = 256 << 10;
 constexpr std::uint64_t kMostSharedBytes = 64 << 10;
 

@@ -14,18 +14,27 @@ typedef struct {
   const stretch* shared;
 } run_copy;
 
+INLINE u64 digest_with(u64 digest, u64 word) {
+  digest = (digest ^ word) * 0x9E3779B97F4A7C15ULL;
+  return digest ^ digest >> 32;
+}
+
+// Four chains keep the multiplier busy.
 static u64 digest_of(const u8* m, const stretch* part) {
-  u64 digest = 0;
+  u64 a = 0, b = 0, c = 0, d = 0;
   for (; part->size != 0; ++part) {
-    for (u32 at = 0; at < part->size; at += 8) {
-      u64 word = 0;
-      if (part->size - at >= 8) __builtin_memcpy(&word, m + part->at + at, 8);
-      else for (u32 i = at; i < part->size; ++i) word = word << 8 | m[part->at + i];
-      digest = (digest ^ word) * 0x9E3779B97F4A7C15ULL;
-      digest ^= digest >> 32;
+    u32 at = part->at;
+    const u32 end = at + part->size;
+    for (; end - at >= 32; at += 32) {
+      a = digest_with(a, AT(u64, at));
+      b = digest_with(b, AT(u64, at + 8));
+      c = digest_with(c, AT(u64, at + 16));
+      d = digest_with(d, AT(u64, at + 24));
     }
+    for (; end - at >= 8; at += 8) a = digest_with(a, AT(u64, at));
+    for (; at < end; ++at) b = digest_with(b, m[at]);
   }
-  return digest;
+  return digest_with(digest_with(digest_with(digest_with(0, a), b), c), d);
 }
 
 static void set_copy_mark(u8* m, u8* k, const run_copy* copy, u8 mark) {
