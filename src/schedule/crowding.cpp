@@ -8,9 +8,9 @@ namespace {
 /// Each usual seat earns its lane one turn, and one question, in so many periods.
 constexpr int kPeriodsPerTurn = 30;
 constexpr int kPeriodsPerQuestion = 10;
-/// A death takes the standby of up to half of them. Their turns then fit in the three periods for
-/// which a new standby must wait anyway.
-constexpr int kPeriodsPerShortTurn = 6;
+/// For a first standby. With shorter turns, a death trips lines on cables that pass three times the
+/// calm packets.
+constexpr int kPeriodsPerShortTurn = 24;
 /// A smaller lane earns as much as one with so many seats.
 constexpr std::size_t kFewestEarners = 24;
 constexpr int kPeriodsOfMemory = 30;
