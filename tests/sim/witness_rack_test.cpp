@@ -329,5 +329,21 @@ TEST(WitnessRack, OneIsTakenThoughEachSpareSharesARackWithACopy) {
   }
 }
 
+// dead-spare-delays-a-witness.md
+TEST(KnownBugWitnessRack, ARackMateIsTakenAtOnceIfTheOtherSpareIsDead) {
+  Scenario plant({.hosts = 5, .standbys = 2, .couplers = 1, .period = 10ms, .clients = 0});
+  plant.judged = false;
+  plant.world.excuse_deadlines();
+  plant.host(4).crash();
+  plant.run_periods(20);
+  plant.machine().set_power(0, false);
+  plant.run_periods(2.5);
+  plant.host(0).crash();
+  plant.run_periods(10);
+  plant.machine().set_power(0, true);
+  const bool runs = plant.world.run_until([&] { return plant.world.healthy(0); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs), "runs");
+}
+
 }  // namespace
 }  // namespace vplc::sim
