@@ -92,8 +92,11 @@ std::string describe_stop(SeatVisit& visit) {
   const auto has_outputs = [](const CouplerMap& each) { return each.outputs.size > 0; };
   const std::string unknown = names_where(visit, ~seat.safe_couplers & ~adapters, has_outputs);
   const std::string pending = names_where(visit, adapters, has_outputs);
-  if (unknown.empty() && pending.empty()) return "Stopped. Its outputs are at their safe values.";
+  if (unknown.empty() && pending.empty() && !seat.owes_removed)
+    return "Stopped. Its outputs are at their safe values.";
   std::string text = "Stopped, but OUTPUTS MAY STILL BE ON.";
+  if (seat.owes_removed)
+    text += " A device that a deploy has removed has not taken its safe values.";
   if (!pending.empty()) {
     text += fmt::format(
         " These {} are being sent their safe values, but {} acknowledges none: {}. "
