@@ -310,6 +310,18 @@ class GrowingLine {
     const std::uint32_t primary = world.primary(0).value_or(0);
     world.host(primary).submit({0, prepare, 1s, [](Outcome, const Request&) {}});
   }
+  /// Tells the hosts that the tank, which is in use, has a watchdog of its own.
+  void state_own_watchdog() {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::offer;
+      request.as_newest = true;
+      request.offered = host::edition_of(to_);
+      request.offered.provenance = {.revision = revision_ - 1, .self_stopping = only(kTank)};
+    };
+    for (std::uint32_t host = 0; host < 3; ++host)
+      world.host(host).submit({0, prepare, 1s, [](Outcome, const Request&) {}});
+    world.run_for(5 * kPeriod);
+  }
   bool has_changed() { return world.status(0).edition == host::edition_of(to_).id; }
   /// The next change goes to this other program.
   void aim_at(std::size_t program) { from_ = world.setup().other_programs[program]; }
@@ -394,6 +406,24 @@ TEST(SafeDevices, ARemovedOneWithNoWatchdogOfItsOwnIsTriedUntilItAnswers) {
   line.tank().cut_from = 0;
   line.world.run_for(3s);
   EXPECT_EQ(line.tank().log.back().outputs, Bytes(4, 0xEE));
+  EXPECT_FALSE(line.world.status(0).owes_removed);
+}
+
+TEST(SafeDevices, ARemovedOneWithAWatchdogOfItsOwnIsGivenUpThoughAllHostsHaveRestarted) {
+  GrowingLine line;
+  line.change();
+  line.state_own_watchdog();
+  line.tank().cut_from = kAllHosts;
+  line.change();
+  for (std::uint32_t host = 0; host < 3; ++host) {
+    line.world.host(host).crash();
+    line.world.run_for(1s);
+    line.world.host(host).start();
+    line.world.run_for(5s);
+  }
+  EXPECT_TRUE(line.world.status(0).owes_removed);
+  line.world.run_for(65s);
+  EXPECT_EQ(line.world.status(0).role, replica::Role::primary);
   EXPECT_FALSE(line.world.status(0).owes_removed);
 }
 

@@ -29,6 +29,9 @@ constexpr int kStepsPerPeriod = 8;
 constexpr Duration kLongestLateness = 1s;
 /// Fewer may be a stall.
 constexpr int kOverrunsToHalt = 3;
+/// A bit of DeviceRecord::may_be_on, for one of Provenance::self_stopping. A host that has started
+/// since the device was removed has no other way to know that.
+constexpr std::uint8_t kStopsItself = 2;
 
 std::uint16_t steps_until(Instant time, Instant from, const Context& context) {
   return std::clamp<std::int64_t>((time - from) / (context.spec.period / kStepsPerPeriod) + 1, 1,
@@ -364,6 +367,7 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
   const bool is_permitted =
       ledger.device_permit != 0 && ledger.device_permit == permit() && is_stopped;
   const CouplerSet dark = paths.dark(scan.began);
+  const CouplerSet& described = context_.editions.newest().couplers;
   valid_ = 0;
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     Seen& seen = seen_[number];
@@ -386,6 +390,11 @@ void Devices::end_scan(Image& image, const ScanFacts& scan) {
     if (record.is_driven != 0 && !drives && is_wanted) note_trip(number, scan);
     record.is_driven = drives ? 1 : 0;
     record.may_be_on |= record.is_driven;
+    if (record.may_be_on != 0 && has_bit(context_.self_stopping, number)) {
+      record.may_be_on |= kStopsItself;
+    } else if (has_bit(described, number)) {
+      record.may_be_on &= ~kStopsItself;
+    }
     if (drives) seen.safe_from = kNever;
     if (!has_bit(in_use_, number) && record.may_be_on != 0 &&
         !stays_owed(image, number, scan.began))
@@ -435,7 +444,8 @@ bool Devices::stays_owed(const Image& image, std::size_t removed, Instant now) c
         context_.spec.io.device_of(other)->address == device.address)
       return false;
   }
-  return !has_bit(context_.self_stopping, removed) || now - kUsualOwnWatchdog < silent_from;
+  const bool stops_itself = (image.ledger().devices[removed].may_be_on & kStopsItself) != 0;
+  return !stops_itself || now - kUsualOwnWatchdog < silent_from;
 }
 
 void Devices::note_trip(std::uint8_t number, const ScanFacts& scan) {

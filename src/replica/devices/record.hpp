@@ -13,7 +13,7 @@ struct DeviceRecord {
   std::uint8_t is_released = 0;
   /// The scan orders the program's outputs.
   std::uint8_t is_driven = 0;
-  /// It has not taken its safe values since it was driven.
+  /// Not 0 if it has not taken its safe values since it was driven. See also kStopsItself.
   std::uint8_t may_be_on = 0;
   /// kStatusTripped and kStatusLostEdges, until the program has seen them.
   std::uint8_t news = 0;
