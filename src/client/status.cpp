@@ -185,6 +185,9 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     status.state = State::degraded;
   } else if (newest(Role::starting) != nullptr && newest(Role::lost) == nullptr) {
     status.state = State::starting;
+    const auto doubts = [](const Witness& each) { return each.seat->status.outputs_unknown; };
+    status.outputs_unknown =
+        std::ranges::any_of(witnesses, doubts) && may_have_left_outputs_on(controller, plant);
   } else {
     status.outputs_unknown = may_have_left_outputs_on(controller, plant);
   }

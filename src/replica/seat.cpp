@@ -766,6 +766,7 @@ SeatStatus Seat::status() const {
     status.role = stuck ? Role::lost : starter_.starting() ? Role::starting : Role::vacant;
     status.awaited = starter_.awaited();
     status.finds_no_run = starter_.finds_no_run();
+    status.outputs_unknown = devices_ && starter_.finds_run_cut_short();
   } else if (const auto* follower = std::get_if<Follower>(&role_)) {
     status.role = follower->is_standby() ? Role::standby : Role::learner;
     status.stranded = status.role == Role::learner && follower->will_claim();

@@ -128,6 +128,11 @@ std::uint8_t Starter::awaited() const {
   return active() && context_.now() - since_ >= kPatience ? awaited_ : 0;
 }
 
+bool Starter::finds_run_cut_short() const {
+  const Checkpoint& own = storage_.offered();
+  return active() && own.scan && !own.final && clean_end_ < own.scan;
+}
+
 /// Hosts that are too busy to answer must not be asked all the more.
 Duration Starter::backoff(Instant now) const {
   return std::clamp((now - since_) / 4, kRoundTime, kLongestPause);
@@ -357,6 +362,7 @@ void Starter::judge(SeatIndex newest, Instant now) {
   rests_on_everyone_ = verdict.rests_on_everyone;
   judge_absence(newest, !refuted && verdict.starters == 0);
   finds_no_run_ = !census_[newest].stored && !follows_a_lost_run();
+  clean_end_ = census_[newest].stored_final ? census_[newest].stored : ScanId();
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
   awaited_ |= unheard_;
   const Instant long_ago = now - kPatience;

@@ -73,6 +73,8 @@ class Starter {
   [[nodiscard]] std::uint8_t awaited() const;
   /// As in SeatStatus.
   [[nodiscard]] bool finds_no_run() const { return lost() && finds_no_run_; }
+  /// The newest state that it knows of is from the middle of a run.
+  [[nodiscard]] bool finds_run_cut_short() const;
 
  private:
   enum class Phase : std::uint8_t { resting, pausing, surveying, recording, fencing };
@@ -154,6 +156,8 @@ class Starter {
     bool is_vouched_for = false;
   } absence_;
   bool finds_no_run_ = false;
+  /// The newest state of the last survey that a majority answered, if that ended its run.
+  ScanId clean_end_;
   bool seen_run_ = false;
   bool has_fenced_ = false;
   /// A segment has promised the epoch of a clean start.
