@@ -25,9 +25,13 @@ constexpr Duration kLongestPauseWithMany = 10s;
 constexpr Duration kListenEvery = 50ms;
 /// However much news there is.
 constexpr Duration kLeastBetweenRounds = 20ms;
-/// Of the controllers whose primary is here, so many change their seats at once. One that takes
-/// longer than this holds up no other.
-constexpr std::ptrdiff_t kMostInTransit = 8;
+/// Of the controllers whose primary is here, so many fast ones change their seats at once.
+constexpr double kMostInTransit = 8;
+/// A change takes a fixed number of scans, so a slower controller spreads the same work over more
+/// time. It counts for that much less, between these periods.
+constexpr Duration kFastPeriod = 50ms;
+constexpr Duration kSlowPeriod = 400ms;
+/// One that takes longer than this holds up no other.
 constexpr Duration kUsualTransit = 10s;
 constexpr Duration kTimeForDisk = 1s;
 /// It asks so many further hosts for room in one round.
@@ -39,6 +43,10 @@ std::set<std::uint32_t> indexes_of(const plant::Plant& plant, const std::set<std
     if (names.contains(plant.hosts[host].name)) hosts.insert(host);
   }
   return hosts;
+}
+
+double share_of_transit(const plant::Controller& controller) {
+  return to_ms(kFastPeriod) / to_ms(std::clamp(controller.period, kFastPeriod, kSlowPeriod));
 }
 
 std::string summary_of(const std::vector<std::string>& troubles) {
@@ -252,10 +260,17 @@ bool Healer::heal(const plant::Plant& plant, const std::set<std::uint32_t>& aske
     if (verdict.change) by_urgency.emplace(verdict.is_urgent, &each);
   }
 
-  std::ptrdiff_t room = kMostInTransit - std::ranges::count_if(cases, is_moving);
+  double room = kMostInTransit;
+  for (const Case& each : cases) {
+    if (is_moving(each)) room -= share_of_transit(each.patient.controller);
+  }
   Turns turns;
   for (const auto& [is_urgent, each] : by_urgency) {
-    if (is_moving(*each) || room-- > 0) treat(plant, *each, asked, sightings, turns);
+    if (!is_moving(*each)) {
+      if (room <= 0) continue;
+      room -= share_of_transit(each->patient.controller);
+    }
+    treat(plant, *each, asked, sightings, turns);
   }
 
   // The policy says nothing of a controller in the middle of a step.
