@@ -115,6 +115,31 @@ TEST(AdapterPaths, ItTriesAgainEverMoreRarelyWithNoTripAndStaysOnceItHears) {
   EXPECT_LE(line.longest_gap(), 2);
 }
 
+TEST(AdapterPaths, AHostWhoseAdapterFallsSilentSoonAfterItsReturnIsNotTriedAgain) {
+  Line line = line_of_adapters(1, kMovingAddress);
+  const auto moves_to = [&](std::uint32_t host) {
+    return line.world.run_until([&] { return line.world.primary(0) == host; }, 20s);
+  };
+  for (int term = 0; term < 2; ++term) {
+    ASSERT_TRUE(moves_to(0));
+    // As one that gets no outputs from this host, and times out.
+    line.world.run_for(6 * kPeriod);
+    line.device(kMotor).unheard_by = bit(0);
+    ASSERT_TRUE(moves_to(1));
+    line.world.run_for(1s);
+    line.device(kMotor).unheard_by = 0;
+  }
+  EXPECT_EQ(moves_during(line, 45s), 0);
+
+  // It still gets the controller from hosts that leave, and keeps it if all is well then.
+  for (const std::uint32_t host : {1, 2})
+    line.world.host(host).set_presence(replica::Presence::draining);
+  EXPECT_TRUE(moves_to(0));
+  for (const std::uint32_t host : {1, 2})
+    line.world.host(host).set_presence(replica::Presence::serving);
+  EXPECT_EQ(moves_during(line, 10s), 0);
+}
+
 TEST(AdapterPaths, ASuccessorThatGoesDeafHandsBackBeforeAnyTrips) {
   for (std::uint32_t seed = 1; seed <= 8; ++seed) {
     Line line = line_of_adapters(seed, kMovingAddress);

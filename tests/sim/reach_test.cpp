@@ -26,6 +26,21 @@ TEST(Reach, AStandbyWithoutItIsReplacedForAsLongAsItLacksIt) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 5s));
 }
 
+TEST(Reach, AHostThatLosesHalfItsPacketsToTheCouplersGetsNoControllerBackUntilThatEnds) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Scenario plant({.couplers = 1, .period = 100ms, .clients = 0}, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    const auto is_lost = [path = world.between_host_and_field(0), &world](const Packet& packet) {
+      return path(packet) && world.random().chance(0.5);
+    };
+    world.cut(is_lost, 40s);
+    ASSERT_TRUE(world.run_until([&] { return world.primary(0).value_or(0) != 0; }, 9s)) << seed;
+    EXPECT_FALSE(world.run_until([&] { return world.primary(0) == 0U; }, 30s)) << seed;
+    EXPECT_TRUE(world.run_until([&] { return world.all_at_home(); }, 30s)) << seed;
+  }
+}
+
 TEST(Reach, AStandbyWithoutItLeavesTheOutputsFlagged) {
   Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});
   cut_from_field(plant, 1);

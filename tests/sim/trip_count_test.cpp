@@ -1,4 +1,6 @@
 // A primary counts a trip only if the outputs have gone safe.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -97,6 +99,22 @@ TEST(TripsAroundATakeover, OneThatBeginsUnderAnotherPrimaryIsCounted) {
   plant.machine().set_power(0, true);
   plant.world.run_for(12s);
   EXPECT_EQ(plant.world.status(0).activity.trips, 1U);
+}
+
+// takeover-counts-a-trip-again.md
+TEST(KnownBugTripCount, OneThatTheDeadPrimaryHasCountedIsNotCountedAgain) {
+  Scenario plant(Shape{.standbys = 2, .couplers = 1, .period = 20ms, .clients = 0});
+  World& world = plant.world;
+  world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 1, 2}) world.cut(world.between_host_and_field(host), 2s);
+  world.run_for(1s);
+  const std::uint64_t before = world.status(0).activity.trips;
+  ASSERT_EQ(before, 1U);
+  plant.host(0).crash();
+  world.run_for(4s);
+  ASSERT_EQ(plant.machine().trips(), 1U);
+  const std::uint64_t counted = before + world.status(0).activity.trips;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, 1U), "counted");
 }
 
 TEST(TripsAroundATakeover, AnEarlierTripOnTheSameHostHidesNone) {

@@ -42,7 +42,7 @@ constexpr std::size_t kRoutinesForAll = 4;
 constexpr Duration kFirstAbsence = 8s;
 constexpr Duration kLongestAbsence = 512s;
 constexpr int kGrowthOfAbsence = 4;
-/// A term whose adapter fell silent later than this had heard it.
+/// A term has worked if its adapter fell silent so much later than it would have with no outputs.
 constexpr Duration kHeardAfter = 3s;
 /// Two scans' outputs have not left by then.
 constexpr int kUntakenOrders = 3;
@@ -255,14 +255,18 @@ void DevicePaths::take_groups(ByteView groups) {
 }
 
 void DevicePaths::forget() {
-  term_began_ = kNever;
+  const Instant now = context_.now();
   ordered_ = 0;
   neglected_ = 0;
   if (std::exchange(leaves_deaf_, false)) {
     absence_ = std::clamp(absence_ * kGrowthOfAbsence, kFirstAbsence, kLongestAbsence);
-    absent_until_ = context_.now() + absence_;
-    proves_from_ = context_.now() + kFirstAbsence;
+    absent_until_ = has_failed_its_try_ ? kNever : now + absence_;
+    proves_from_ = now + kFirstAbsence;
+  } else if (absent_until_ == kNever && now - kHeardAfter > term_began_) {
+    absent_until_ = now;
   }
+  term_began_ = kNever;
+  has_failed_its_try_ = false;
   ticket_ = 0;
   doubted_ = 0;
   better_ = cut_off_ = ousted_ = tried_ = 0;
@@ -404,6 +408,18 @@ bool DevicePaths::must_test_again() {
   return (lossy_ | suspects_) != 0 && failed_tests_ < kFailuresOfACut - 1 && (lost() & valid_) != 0;
 }
 
+void DevicePaths::weigh_try(const CouplerSet& deaf_to) {
+  for (const std::size_t device : Bits(deaf_to)) {
+    const Instant silent_since = port_.paths().silent_since[device];
+    const Duration watchdog = orders_.devices[device].orders.watchdog;
+    if (silent_since - 2 * watchdog - kHeardAfter > term_began_) {
+      absence_ = {};
+    } else if (silent_since - watchdog / 4 > term_began_ && absence_ > Duration()) {
+      has_failed_its_try_ = true;
+    }
+  }
+}
+
 void DevicePaths::judge() {
   const CouplerSet compared = devices_ & asked_;
   for (const std::size_t device : Bits(reached())) reached_at_[device] = asked_at_;
@@ -415,9 +431,7 @@ void DevicePaths::judge() {
   // If the loss is at the device's end, each further swap only adds to it.
   const bool is_cut = (lost & silent_for(context_.timing.period, context_.now())) != 0;
   const CouplerSet deaf_to = unheard() & compared & ~lost;
-  for (const std::size_t device : Bits(neglected_ == 0 ? deaf_to : 0)) {
-    if (port_.paths().silent_since[device] - kHeardAfter > term_began_) absence_ = {};
-  }
+  if (neglected_ == 0) weigh_try(deaf_to);
   // For one that is about to trip, any other seat is worth a try.
   const bool is_at_stake = (deaf_to & valid_) != 0;
   const bool is_sure = !must_test_again();

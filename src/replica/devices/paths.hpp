@@ -79,6 +79,8 @@ class DevicePaths {
   /// fail several tests in a row before it takes any other for better.
   [[nodiscard]] bool must_test_again();
   void judge();
+  /// Notes how long this term has heard each of those before it fell silent.
+  void weigh_try(const CouplerSet& deaf_to);
   /// The port's thread may stand still while the lane runs, and then reports no silence.
   void note_stall();
   /// Of the devices that are silent, those that another host might hear.
@@ -144,6 +146,9 @@ class DevicePaths {
   // absent for a time, which grows each time that it comes back and hears none.
   Instant term_began_ = kNever;
   bool leaves_deaf_ = false;
+  /// It has come back, and an adapter that it heard at first has soon fallen silent again. Such an
+  /// adapter gets no outputs from here, so each further try would trip it.
+  bool has_failed_its_try_ = false;
   Duration absence_{};
   Instant absent_until_ = Instant::min();
   /// It withholds its proof for the first seconds of that.

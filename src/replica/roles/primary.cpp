@@ -104,7 +104,7 @@ Primary::Primary(Copy& copy, Turn turn)
       inherited_(copy.held.cycle),
       group_(copy, std::exchange(copy.ready_heir, 0) != 0 || turn == Turn::inherit, began_),
       recruiter_(copy, group_, turn == Turn::inherit, began_),
-      succession_(copy, group_, recruiter_, began_),
+      succession_(copy, group_, recruiter_, turn == Turn::inherit, began_),
       clients_(began_, copy_.image.write_dates().of_last_write()) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
     first_scan_by_ = began_ + kFirstStandbyWait;

@@ -8,8 +8,19 @@ namespace {
 constexpr Duration kReviewInterval = 50ms;
 /// So often a planned move goes ahead, though others have used up the lane's effort.
 constexpr Duration kOwedReviewInterval = 1s;
+/// A path that loses 30% each way passes so many probes in a row in fewer than one try of 500.
+constexpr int kProbesOfProof = 20;
 
 }  // namespace
+
+Succession::Succession(Copy& copy, Group& group, Recruiter& recruiter, bool was_handed_over,
+                       Instant now)
+    : copy_(copy), group_(group), recruiter_(recruiter), next_review_(now) {
+  const Spec& spec = copy.context.spec;
+  const SeatIndex former = was_handed_over ? group.seat_at(0) : wire::kNoSeat;
+  if (former != wire::kNoSeat && spec.seats[former].rank < spec.seats[spec.seat].rank)
+    doubted_ = former;
+}
 
 bool Succession::review(Instant now, bool urgent) {
   const Timing& timing = copy_.context.timing;
@@ -38,12 +49,21 @@ bool Succession::review(Instant now, bool urgent) {
   }
   const std::size_t holder = group_.size() > 1 && !group_.standby(0).vouches() ? 1 : 0;
   probing_ = due_to_move ? successor->peer().seat : group_.seat_at(holder);
+  if (probing_ == doubted_ && !std::exchange(has_passed_, false)) passes_ = 0;
   group_.find(probing_)->announce(wire::Duty::probe, now);
   probe_ends_ = now + timing.suspicion + copy_.context.lag();
   return newly_silent != 0;
 }
 
+bool Succession::has_proven_path() {
+  const bool has_couplers = copy_.context.edition_of(copy_.ledger()).posts != 0;
+  if (probing_ != doubted_ || !has_couplers || copy_.planner.leaving()) return true;
+  if (!std::exchange(has_passed_, true)) ++passes_;
+  return passes_ >= kProbesOfProof;
+}
+
 bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
+  if (ack.seat == doubted_ && ack.leaving) doubted_ = wire::kNoSeat;
   if (ack.progress == wire::Progress::probed && ack.couplers_heard != 0 &&
       ack.held.cycle + 1 == copy_.held.cycle && copy_.samples.heard_at(ack.held.cycle) == 0)
     reported_late_ = ack.seat;
@@ -57,7 +77,7 @@ bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
   // While the roster has couplers, hearing none is no tie: the standby may have lost the frames.
   if (ack.couplers_heard == 0 && (copy_.roster().members() & kCouplerVoters) != 0) return false;
   if (ack.couplers_heard < own ||
-      (ack.couplers_heard == own && recruiter_.successor() != probing_)) {
+      (ack.couplers_heard == own && (recruiter_.successor() != probing_ || !has_proven_path()))) {
     return false;
   }
   // A third copy could win the couplers without knowing of the swap, so it gives up first.

@@ -8,8 +8,8 @@ namespace vplc::replica {
 /// picks it if it hears more of them, or as many from a better seat.
 class Succession {
  public:
-  Succession(Copy& copy, Group& group, Recruiter& recruiter, Instant now)
-      : copy_(copy), group_(group), recruiter_(recruiter), next_review_(now) {}
+  /// If the controller `was_handed_over`, the group's only standby is the former primary.
+  Succession(Copy& copy, Group& group, Recruiter& recruiter, bool was_handed_over, Instant now);
 
   /// A probe is of one scan.
   void on_scan() {
@@ -44,6 +44,9 @@ class Succession {
   [[nodiscard]] Instant deadline() const { return std::min(review_at_, resign_at_); }
 
  private:
+  /// Counts a probe in which that standby has heard as many couplers as this copy.
+  bool has_proven_path();
+
   Copy& copy_;
   Group& group_;
   Recruiter& recruiter_;
@@ -53,6 +56,11 @@ class Succession {
   /// The standby that is trying the couplers, and the one that is to be offered the controller.
   SeatIndex probing_ = wire::kNoSeat;
   SeatIndex successor_ = wire::kNoSeat;
+  /// The better seat that has handed the controller over though its host stays. It may lose
+  /// packets to the couplers, so it must pass many probes in a row. One could pass by luck.
+  SeatIndex doubted_ = wire::kNoSeat;
+  int passes_ = 0;
+  bool has_passed_ = false;
   /// It heard couplers in the last scan, and this copy did not.
   SeatIndex reported_late_ = wire::kNoSeat;
   /// Since when the second standby has reached more stock devices than this copy.
