@@ -937,12 +937,14 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | Change | Verdict |
 |---|---|
 | `OneThatIsAddedAgainGetsNothingWhileItsRemovedSelfIsTried` has 300 refusals for 100, and its rig asks whichever host is the primary | As strict. The test is new in this release, and no assertion was dropped |
-| `takeover_ends_a_stations_alarms.py` kills the primary once the station has sent its alarm, and no longer once it has had a receipt | Not yet checked. There is no separate receipt now. The verdict is the same, and the former build still fails it |
-| `OneStation` no longer looks for an `ACK-RTA` frame of the controller's | Not yet checked. The answer is now the only receipt, and the test still needs that |
-| `MuteHost`, `LongSetup` and `PausingAdapter` are ordinary tests | Not yet checked. Each assertion is the same. The first makes four cuts, which all must hold, where it made up to twelve to find one that did not |
-| `Pings` counts the pings that the two other hosts send, and no longer all that the adapters get | Not yet checked. The primary's own pings would have made its share of connections look smaller |
-| `lossy_cable_at_the_devices_moves_the_controller.py` leaves out takeovers, and a move back for each | Not yet checked. A stall causes those, and the bug's moves are handovers. The limit is the same |
-| `off_device_makes_each_drain_degraded.py` leaves out a `degraded` that ends with the next scan | Not yet checked. With five plants on three CPUs, one handover in 40 showed that. The bug's spells took two to nine scans, and the former build still fails |
+| `takeover_ends_a_stations_alarms.py` kills the primary once the station has sent its alarm, and no longer once it has had a receipt | As strict. Only the wait differs from the tester's script, and it still gives up unless the answer was lost. The former build still fails it |
+| `OneStation` no longer looks for an `ACK-RTA` frame of the controller's | As strict. No such frame is sent now, and the test still needs the alarm's answer |
+| `MuteHost`, `LongSetup` and `PausingAdapter` are ordinary tests | Stricter. Each assertion is there, the second adds all of `setup`, and the third can no longer be skipped. The first makes four cuts, which all must hold |
+| `Pings` counts the pings that the two other hosts send, and no longer all that the adapters get | As strict. The count is smaller than before, so a share of connections is harder to meet. It no longer counts the first primary's tests |
+| `lossy_cable_at_the_devices_moves_the_controller.py` leaves out takeovers, and a move back for each | Weaker: it ended at three moves, so one takeover made it pass. It counts every move again. Its third move was [a fault of the product](bugs/lossy-devices-move-the-controller.md) |
+| `off_device_makes_each_drain_degraded.py` leaves out a `degraded` that ends with the next scan | Weaker. It counts every `degraded` again |
+| Six scripts of stock devices are tried again if they fail beside a stall of the machine, which a separate process measures | Their limits and loads are the same. One that fails with no stall, or in each try, fails. A fault that shows only in some runs can pass on a machine that stalls |
+| The testers' scripts of stock devices and takeovers state an `own_watchdog`, and two put it into an inline table | As strict. Compared line by line with the originals, only their set-up differs |
 | Both adapters of `Overheard` have `multicast` | As strict for multicast. That line no longer mixes the two kinds, which `RollCall` now does |
 | The simulated station stores a wide mask, where it had a mask of all ones | As strict. `NarrowMask` covers the other case |
 | `spec/periods` waits for the end of the leases that a copy has followed | As strict: its assertions are unchanged |

@@ -7,7 +7,7 @@ Each figure below is one run of the script that its bug names, on two or three b
 |---|---|---|---|
 | [All devices were tested in one period](bugs/tests-of-the-way-trip-modbus-devices.md) | A routine test opens four connections at once, and spreads the rest over 16 periods or 1 s. An urgent one takes a sample | 24 trips every 2 s | None in 12 s |
 | [A slow device had up to eight connections](bugs/tests-need-eight-connections.md) | Its usual delay is no silence, a test waits for the last one's handshakes, and a fourth seat tests last | `degraded` three to five times in 22 s | Never |
-| [One lost handshake moved the controller](bugs/lossy-devices-move-the-controller.md) | Where another seat loses packets too, it takes three in a row | 8 to 36 moves a minute at 3% | One away and one back |
+| [One lost handshake moved the controller](bugs/lossy-devices-move-the-controller.md) | Where another seat loses packets too, it takes six in a row | 8 to 36 moves a minute at 3% | One away and one back |
 | [A port that no longer sends went unnoticed](bugs/mute-primary-trips-its-stations.md) | The primary pings one device about once a period | 3 trips in 3 cuts | None |
 | A deaf host was a suspect, so [drains waited](bugs/drain-waits-for-suspect-hosts.md), and [it stayed the standby](bugs/two-deaf-hosts-keep-a-controller.md) | It says that it is absent, which is apart from its proof | Minutes, or for ever | Seconds |
 
@@ -26,6 +26,6 @@ The rules were built together, so what each of the first two rows' parts gains a
 
 ## What it costs
 
-A standby that is cut from some Modbus devices is found up to a second later. While another seat is lossy or a suspect, a cut primary hands over about a fifth of a period later.
-A thread that drives adapters or stations sends up to 100 pings a second through each card. Nothing was added to a scan.
+A standby that is cut from some Modbus devices is found up to a second later. While another seat is a suspect, a cut primary hands over about a fifth of a period later, and while one is lossy about half a period.
+A thread that drives adapters or stations sends up to 100 pings a second through each card, and [pauses if one is lost](bugs/primarys-pings-crowd-out-the-standbys.md). Nothing was added to a scan.
 Two fields of an answer to a test, which 0.8.0 leaves at zero and ignores, now say that the sender is absent or lossy. During a roll, a primary of 0.8.0 returns to a deaf host every 8 s, which trips nothing.

@@ -5,6 +5,7 @@
 
 A script exits with 1 if it has seen its bug, with 0 if it has not, and with 2 if it could not set
 its plant up. Its last line says what it saw. A script with no row in bugs.py must pass.
+With 3 it has seen its bug beside a stall of the machine. It then fails only if no other try passes.
 Given `--control` after the program, most scripts leave their trigger out, and then pass.
 """
 
@@ -20,6 +21,7 @@ from bugs import BUGS, Shows
 
 HERE = pathlib.Path(__file__).resolve().parent
 SKIPPED = 77
+STALLED = 3
 TRIES = 3
 SECONDS = 140
 SECONDS_ON_REQUEST = 800
@@ -76,6 +78,17 @@ def require_pass(status, seen):
     assert status == 0, seen
 
 
+def expect_pass(case):
+    results = []
+    for status, seen in tries(case, SECONDS):
+        if status != STALLED:
+            return require_pass(status, seen)
+        results.append((status, seen))
+    if len(results) < 2:
+        skip("the machine stalled" if results else "its plant was not set up")
+    require_pass(*results[-1])
+
+
 def expect_failure(bug):
     from known_bug import known_bug  # CMake lists the cases without its folder.
 
@@ -100,7 +113,7 @@ def main(case):
     if bug := next((bug for bug in BUGS if bug.case == case), None):
         expect_failure(bug)
     else:
-        require_pass(*next(tries(case, SECONDS), None) or skip("its plant was not set up"))
+        expect_pass(case)
 
 
 def list_cases():

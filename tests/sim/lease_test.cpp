@@ -146,6 +146,24 @@ TEST(Lease, ALossyCableAtTheDevicesLeavesTheControllerWhereItIs) {
   }
 }
 
+TEST(Lease, ThousandsOfLossesAtTheDevicesSeldomMoveTheController) {
+  int moves = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Line line(seed, kPeriod * 3 / 2, [](plant::Controller& controller) {
+      for (auto& coupler : controller.io.couplers) coupler.watchdog = 50 * kPeriod;
+    });
+    for (const std::size_t number : {kMotor, kValve}) {
+      line.device(number).lossy_from = kAllHosts;
+      line.device(number).loss = 0.06;
+      line.device(number).dice = Random(2 * seed + number);
+    }
+    line.world.run_for(20s);
+    moves += moves_during(line, 240s);
+  }
+  // Away and back once, in 16 minutes.
+  EXPECT_LE(moves, 2);
+}
+
 TEST(Lease, ADeviceThatIsSwitchedOnCostsNoProtection) {
   Line line;
   const auto is_degraded = [&] {

@@ -23,12 +23,18 @@ class Sounding {
  private:
   void listen(Instant now);
   void rest(Instant now);
+  /// A device has left a ping unanswered, though it is in service.
+  void back_off(Instant now);
 
   /// Null while it has no device.
   device::Drivers::Card* card_ = nullptr;
   std::size_t device_ = 0;
   std::uint32_t ip_ = 0;
   Instant rests_until_ = Instant::min();
+  /// After a lost ping, a missing answer is no silence until enough have come in a row. This is
+  /// zero from then on.
+  Duration last_rest_{};
+  int answers_ = 0;
   /// It is open from the first ping that has had no answer yet, which was sent at `awaited_since_`.
   std::optional<enip::Ping> ping_;
   Instant awaited_since_;

@@ -36,6 +36,8 @@ constexpr Duration kLongestUntested = device::kShortestReboot / 4;
 constexpr int kSeatsAtOnce = 3;
 /// A link that loses one packet in 20 fails so many in a row in one try of 1,000.
 constexpr int kFailuresOfACut = 3;
+/// A lossy cable at the devices makes that many tries in half a minute.
+constexpr int kFailuresBesideLosses = 6;
 /// Once every seat has tried all adapters, so many routine rounds share them.
 constexpr std::size_t kRoutinesForAll = 4;
 /// For a seat that has handed over since it heard no inputs. See journal/deaf-primary.md.
@@ -177,6 +179,7 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   }
   doubted_ = silent;
   valid_when_asked_ = valid;
+  lacks_echo_ = port_.paths().mute_to != 0;
   ticket_ = context_.services.draw();
   choose_devices(is_routine, now);
   failed_tests_ = 0;
@@ -405,7 +408,8 @@ CouplerSet DevicePaths::lost() {
 }
 
 bool DevicePaths::must_test_again() {
-  return (lossy_ | suspects_) != 0 && failed_tests_ < kFailuresOfACut - 1 && (lost() & valid_) != 0;
+  const int needed = lossy_ != 0 ? kFailuresBesideLosses : suspects_ != 0 ? kFailuresOfACut : 1;
+  return failed_tests_ + 1 < needed && (lost() & valid_) != 0;
 }
 
 void DevicePaths::weigh_try(const CouplerSet& deaf_to) {
@@ -436,6 +440,8 @@ void DevicePaths::judge() {
   const bool is_at_stake = (deaf_to & valid_) != 0;
   const bool is_sure = !must_test_again();
   better_ = 0;
+  // The device may limit its pings, so this round tells nothing new against the other seats.
+  const std::uint64_t blamable = lacks_echo_ ? cut_off_ : context_.other_seats();
   cut_off_ &= ~concluded_;
   for (const SeatIndex seat : Bits(context_.other_seats())) {
     if (counts_[seat] > own && is_sure && (is_cut || !has_bit(suspects_, seat)))
@@ -447,7 +453,7 @@ void DevicePaths::judge() {
       // Another seat has failed to hear one that is out already, so this counts as a second time.
       if (leaves_deaf_ && !is_at_stake) absence_ = std::max(absence_, kFirstAbsence);
     }
-    if (counts_[seat] < std::ranges::max(counts_)) cut_off_ |= bit(seat) & concluded_;
+    if (counts_[seat] < std::ranges::max(counts_)) cut_off_ |= bit(seat) & concluded_ & blamable;
   }
   suspects_ |= cut_off_;
   is_lame_ = is_lame_ || better_ != 0;

@@ -94,6 +94,8 @@ class DevicePaths {
   CouplerSet devices_ = 0;
   CouplerSet valid_ = 0;
   CouplerSet valid_when_asked_ = 0;
+  /// The round began while a ping of its own had no answer.
+  bool lacks_echo_ = false;
   /// The seats are compared by these in this round, and a suspect proves itself by the second.
   CouplerSet asked_ = 0;
   CouplerSet to_prove_ = 0;

@@ -4,12 +4,14 @@ No host is better than another, so the controller must stay where it is. The con
 """
 
 
-from cabinet_plant import CONTROL, Plant, controller, give_up, modbus, verdict, wait
+from cabinet_plant import CONTROL, Plant, controller, give_up, modbus, wait
+from stalls import Stalls
 
 
 with Plant(controller() + "".join(modbus(k, 'watchdog = "1s"') for k in range(8)), "m" * 8) as p:
     p.up()
     p.runs(0) or give_up("the devices do not run")
+    stalls = Stalls(p, 0.02)
     p.drop(
         *(
             []
@@ -27,7 +29,8 @@ with Plant(controller() + "".join(modbus(k, 'watchdog = "1s"') for k in range(8)
             primaries.append(primary)
         return len(primaries) > 3
 
-    wait(has_moved_thrice, 30, 0.3)
-    # A stall of a shared machine causes a takeover, and a move back.
-    moves = len(primaries) - 1 - 2 * p.cli("events", "--each").stdout.count(" takeover ")
-    verdict(moves >= 3, "a controller that stays", "%d moves" % moves)
+    stalls.verdict(
+        wait(has_moved_thrice, 30, 0.3),
+        "a controller that stays",
+        "%d moves" % (len(primaries) - 1),
+    )

@@ -4,12 +4,14 @@ happens three times. With --control it drops both.
 
 import time
 
-from cabinet_plant import CONTROL, Plant, adapter, controller, give_up, now, verdict, wait
+from cabinet_plant import CONTROL, Plant, adapter, controller, give_up, now, wait
+from stalls import Stalls
 
 
 with Plant(controller(period="50ms", keys='watchdog = "500ms"') + adapter(0), "e") as p:
     p.up()
     p.runs(0) or give_up("the adapter does not run")
+    stalls = Stalls(p, 0.05)
     began = now()
     for _ in range(3):
         time.sleep(1)
@@ -21,4 +23,4 @@ with Plant(controller(period="50ms", keys='watchdog = "500ms"') + adapter(0), "e
         p.whole() or give_up("the line is not whole again")
     trips = len(p.log(0, began, "timed out"))
     # One may be a stall of a shared machine.
-    verdict(trips >= 2, "no trip", "%d trips in 3 cuts" % trips)
+    stalls.verdict(trips >= 2, "no trip", "%d trips in 3 cuts" % trips)

@@ -19,10 +19,10 @@ from cabinet_plant import (
     modbus,
     now,
     station,
-    verdict,
     wait,
 )
 from second_scanner import listen_in
+from stalls import Stalls
 
 SEED, ROUNDS = int(os.environ.get("SEED", 1)), int(os.environ.get("ROUNDS", 1))
 PERIOD, WATCHDOG = 0.05, 0.3
@@ -132,6 +132,7 @@ FAULTS = [queue, loss, lost_outputs, cut, death, drain, reboot, stop, readded]
 with Plant(described(), "peem", top='etcd = ["http://198.18.0.250:2379"]\n') as p:
     p.etcd()
     p.up()
+    stalls = Stalls(p, PERIOD)
     scanner = listen_in(ip_of(2))
     for fault in (each for _ in range(ROUNDS) for each in dice.sample(FAULTS, len(FAULTS))):
         story.append((round(now(), 2), fault.__name__))
@@ -146,7 +147,7 @@ with Plant(described(), "peem", top='etcd = ["http://198.18.0.250:2379"]\n') as 
     for k in ALL:
         judge(k, left_at)
     print(story, *finds[:10], sep="\n")
-    verdict(
+    stalls.verdict(
         finds,
         "no disagreement with the seed %d" % SEED,
         "%d in %d faults and %d outputs" % (len(finds), len(story), len(p.log(what="out"))),

@@ -7,7 +7,8 @@ import far_cable
 import os
 import time
 
-from cabinet_plant import CONTROL, Plant, controller, ip_of, modbus, now, verdict
+from cabinet_plant import CONTROL, Plant, controller, ip_of, modbus, now
+from stalls import Stalls
 
 
 HOSTS, MS = os.environ.get("HOSTS", "abcd"), float(os.environ.get("MS", 6))
@@ -27,6 +28,7 @@ with Plant(controller(period="50ms") + devices, "mm", hosts=HOSTS) as p:
     )
     p.up()
     time.sleep(2)
+    stalls = Stalls(p, 0.05)
     began, before, alarms = now(), {host: len(p.text(host)) for host in p.hosts}, set()
     while now() < began + 22:
         alarms.update(p.alarms())
@@ -37,7 +39,7 @@ with Plant(controller(period="50ms") + devices, "mm", hosts=HOSTS) as p:
     counters = p.machines["cab"].run("nft", "list", "table", "ip", "t").split("packets ")[1:]
     refused = sum(int(each.split()[0]) for each in counters)
     print("\n".join(sorted(changes)[:12]), sorted(alarms))
-    verdict(
+    stalls.verdict(
         len(changes) >= 2 or trips or alarms,
         "nothing",
         "%d refused connections, %d changes of role, of which %d to degraded, and %d trips"

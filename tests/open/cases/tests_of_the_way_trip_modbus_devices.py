@@ -6,7 +6,8 @@ import json
 import subprocess
 import time
 
-from cabinet_plant import CONTROL, Plant, controller, modbus, now, verdict
+from cabinet_plant import CONTROL, Plant, controller, modbus, now
+from stalls import Stalls
 
 
 COUNT, SECONDS = 24, 12
@@ -37,13 +38,14 @@ with Plant(controller(keys=keys) + devices, "m" * COUNT) as p:
     before, began = packets(), now()
     time.sleep(4)
     calm = (packets() - before) / (now() - began)
+    stalls = Stalls(p, 0.02)
     limit(p, int(1.4 * calm))
     began = now()
     time.sleep(SECONDS)
     trips = [e["t"] for e in p.log(since=began, what="out") if not e["scan"]]
     spells = sum(b - a > 0.3 for a, b in zip([0] + trips, trips))
     # One or two spells may be stalls of a shared machine.
-    verdict(
+    stalls.verdict(
         spells >= 3,
         "no trip on a cable for 1.4 times the calm %d packets a second" % calm,
         "%d trips in %d spells in %d s" % (len(trips), spells, SECONDS),
