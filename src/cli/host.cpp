@@ -264,11 +264,14 @@ int serve(const std::shared_ptr<api::Departure>& shared_departure) {
                 : !vacated            ? "stopped while a controller still needed it"
                 : orderer             ? "was shut down by " + *orderer
                                       : "stopped");
-  const std::vector<std::string> troubles = troubles_of_stop(host, *installer.plant(), host_name);
+  const std::error_code disk_error = host.await_flush();
+  const std::vector<std::string> troubles =
+      troubles_of_stop(host, *installer.plant(), host_name, disk_error);
   for (const std::string& trouble : troubles) os::log("vplc: " + trouble);
   departure.conclude({.result = client::Result::done,
                       .message = fmt::to_string(fmt::join(troubles, ". ")),
-                      .values = heirs});
+                      .values = heirs,
+                      .unsaved = static_cast<bool>(disk_error)});
   return troubles.empty() ? kDone : kFailed;
 }
 

@@ -134,7 +134,8 @@ std::vector<std::string> heirs_of(host::Host& host, const plant::Plant& plant) {
 }
 
 std::vector<std::string> troubles_of_stop(host::Host& host, const plant::Plant& plant,
-                                          const std::string& host_name) {
+                                          const std::string& host_name,
+                                          std::error_code disk_error) {
   const host::Snapshot last = host.snapshot();
   std::vector<std::string> troubles;
   std::vector<std::string> left_on;
@@ -152,7 +153,6 @@ std::vector<std::string> troubles_of_stop(host::Host& host, const plant::Plant& 
   }
   if (!left_on.empty()) troubles.push_back(describe_left_on(left_on));
   constexpr auto kEnds = static_cast<std::size_t>(replica::Milestone::stopped_cleanly);
-  const std::error_code disk_error = host.await_flush();
   if (disk_error && last.counters.milestones[kEnds] != 0) {
     troubles.push_back(fmt::format(
         "{} could not store the last states of the controllers that ended here: {}. Unless a "

@@ -44,8 +44,8 @@ bool vacate(host::Host& host);
 void limit_time_to_exit(const std::string& host_name, std::function<int()> status);
 /// The hosts that its copies last knew as their primaries.
 std::vector<std::string> heirs_of(host::Host& host, const plant::Plant& plant);
-/// A sentence for each thing that the stop has left undone. It waits for the disk.
+/// A sentence for each thing that the stop has left undone, given its last flush's error.
 std::vector<std::string> troubles_of_stop(host::Host& host, const plant::Plant& plant,
-                                          const std::string& host_name);
+                                          const std::string& host_name, std::error_code disk_error);
 
 }  // namespace vplc::cli

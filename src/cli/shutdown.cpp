@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <future>
@@ -93,6 +93,7 @@ class Shutdown {
     }
     for (const std::string& name : heirs_)
       complain(name + " is still running, and is not in the plant as this machine knows it");
+    tell_of_failed_disks();
     return is_clean_;
   }
 
@@ -116,6 +117,7 @@ class Shutdown {
       const std::string& name = plant_.hosts[host].name;
       const client::Reply reply = coming.get();
       if (reply.done()) ended_.insert(host);
+      if (reply.done() && reply.unsaved) failed_disks_.insert(host);
       if (reply.done() && !reply.was_stopping) has_stopped_a_host_ = true;
       heirs_.insert(reply.values.begin(), reply.values.end());
       if (!reply.done()) {
@@ -148,6 +150,20 @@ class Shutdown {
       const bool awaits_boot = has_stopped_a_host_ && !startable().empty();
       if (!(awaits_exit && now < exited_by) && !(awaits_boot && now < booted_by)) return;
       std::this_thread::sleep_for(100ms);
+    }
+  }
+
+  /// A controller starts by itself only if most of its disks can show that its run has ended.
+  void tell_of_failed_disks() {
+    for (const std::uint32_t index : plant_.all_controllers()) {
+      const plant::Controller& controller = plant_.controllers[index];
+      std::vector<std::string> names;
+      for (const std::uint32_t host : controller.seats) {
+        if (failed_disks_.contains(host)) names.push_back(plant_.hosts[host].name);
+      }
+      if (names.empty() || 2 * names.size() < controller.seats.size()) continue;
+      complain(fmt::format("{} may need `vplc resume`, since the disks of {} take no writes",
+                           controller.name, fmt::join(names, ", ")));
     }
   }
 
@@ -230,6 +246,7 @@ class Shutdown {
   client::PlantStatus status_;
   std::set<std::uint32_t> asked_;
   std::set<std::uint32_t> ended_;
+  std::set<std::uint32_t> failed_disks_;
   /// The hosts that others have left their controllers with, by name.
   std::set<std::string> heirs_;
   /// One that was not stopping anyway. Otherwise the silent hosts have only been quicker to end.

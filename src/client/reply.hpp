@@ -61,7 +61,7 @@ struct Reply {
   /// With `unknown`: this attempt was not made, since the controller has forgotten whether an
   /// earlier one was. No repeat will tell more.
   bool forgotten = false;
-  /// With `unknown`: the stop or write is in effect, but only one disk has it.
+  /// With `unknown`: it is in effect, but only one disk has it. Of a shutdown: the disk fails.
   bool unsaved = false;
   /// With `unknown`: the write was made, but some task may not see its press. No repeat tells more.
   bool unseen = false;

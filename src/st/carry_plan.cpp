@@ -248,18 +248,32 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
 }
 
 std::optional<std::uint32_t> CarryPlan::follow_bit(std::uint32_t bit) const {
-  std::optional<std::uint32_t> found;
+  std::optional<std::uint32_t> as_bool;
+  std::optional<std::uint32_t> in_byte;
   for (const Step& step : steps_) {
     std::uint64_t span = step.from.size;
     for (const Repeat& each : step.repeats) span += std::uint64_t{each.count} * each.old_stride;
-    if (step.conversion || (step.mask & bit_mask(bit % 8)) == 0 ||
-        bit / 8 - step.from.offset >= span)
-      continue;
+    const bool takes_it = step.moved_bit ? step.moved_bit->first == bit % 8
+                                         : !step.conversion && (step.mask & bit_mask(bit % 8)) != 0;
+    if (!takes_it || bit / 8 - step.from.offset >= span) continue;
+    const std::uint32_t place = step.moved_bit ? step.moved_bit->second : bit % 8;
+    auto& found = step.moved_bit || step.mask != UINT8_MAX ? as_bool : in_byte;
     for_each_element(step.repeats, step.from, step.to, [&](Region from, Region to) {
-      if (bit / 8 - from.offset < from.size) found = bit + 8 * to.offset - 8 * from.offset;
+      const std::uint32_t within = bit / 8 - from.offset;
+      if (within < from.size) found = 8 * (to.offset + within) + place;
     });
   }
-  return found;
+  if (as_bool || !in_byte) return as_bool;
+  // Another BOOL may have moved to that bit of the wider variable.
+  bool is_taken = false;
+  for (const Step& step : steps_) {
+    const std::uint8_t mask = step.moved_bit ? bit_mask(step.moved_bit->second) : step.mask;
+    if (mask != bit_mask(*in_byte % 8)) continue;
+    for_each_element(step.repeats, step.from, step.to, [&](Region /*from*/, Region to) {
+      is_taken = is_taken || *in_byte / 8 - to.offset < to.size;
+    });
+  }
+  return is_taken ? std::nullopt : in_byte;
 }
 
 Bytes CarryPlan::bits_set(std::size_t image_bytes) const {

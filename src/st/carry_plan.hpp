@@ -77,6 +77,8 @@ class CarryPlan {
   void repeat(Repeat repeat, const std::function<void()>& plan_first);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
+  /// Says that the last conversion only takes that bit of its byte to that bit of another.
+  void note_moved_bit(std::uint8_t from, std::uint8_t to) { steps_.back().moved_bit = {from, to}; }
   /// Makes the steps so far act as if the old image held this.
   void replace(const Piece& old);
   /// For the next steps. Those of a higher rank are taken later.
@@ -106,7 +108,8 @@ class CarryPlan {
 
   /// `new_image` holds initial values. Allocates only to add to `losses`, which may be null.
   void apply(ByteView old_image, ByteSpan new_image, std::vector<std::string>* losses) const;
-  /// The bit of a new image that `apply` copies that bit of an old one to. Never allocates.
+  /// The bit of a new image that `apply` copies that bit of an old one to. A BOOL that lies within
+  /// a wider variable counts before that. Never allocates.
   [[nodiscard]] std::optional<std::uint32_t> follow_bit(std::uint32_t bit) const;
   /// For each byte of a new image of that size, the bits that `apply` may set.
   [[nodiscard]] Bytes bits_set(std::size_t image_bytes) const;
@@ -143,6 +146,8 @@ class CarryPlan {
     std::uint8_t mask = UINT8_MAX;
     /// The outermost first.
     std::vector<Repeat> repeats;
+    /// See `note_moved_bit`.
+    std::optional<std::pair<std::uint8_t, std::uint8_t>> moved_bit;
 
     [[nodiscard]] bool is_single_copy() const { return !conversion && repeats.empty(); }
   };

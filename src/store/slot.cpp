@@ -25,17 +25,12 @@ replica::Ledger ledger_in(ByteView state) {
   return ledger;
 }
 
-/// A warm restart's own plan knows only retained variables, and a button need not be one. This is
-/// too rare to plan ahead.
+/// This is too rare to plan ahead.
 void carry_kept_stops(ByteSpan state, const std::string& old_layout, std::size_t old_bytes,
                       const replica::Edition& next) {
   replica::Ledger ledger = ledger_in(state);
   if (ledger.edition == next.id || !replica::keeps_a_stop(ledger)) return;
-  const st::Program& program = *next.program;
-  replica::carry_kept_stops(ledger, next,
-                            st::CarryPlan::between(old_layout, old_bytes, program.layout(),
-                                                   program.initial_image().size(),
-                                                   st::Carry::everything, program.initial_image()));
+  replica::carry_kept_stops(ledger, next, plan_for_buttons(old_layout, old_bytes, *next.program));
   std::memcpy(state.data(), &ledger, sizeof ledger);
 }
 
@@ -75,6 +70,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   state_.resize(kLedgerBytes + entry->image.size());
   std::memcpy(state_.data(), &ledger, sizeof ledger);
   copy_bytes(entry->image, state_.data() + kLedgerBytes);
+  kept_stops_.note(ledger);
   on_disk_.anchor = replica::anchor_of(ledger);
   on_disk_.revision = ledger.revision;
   on_disk_.pedigree = ledger.pedigree;
@@ -129,10 +125,16 @@ void Slot::take_offer(replica::Request& request) {
 replica::StartLeave Slot::leave_to_start() {
   if (starts_held_) return replica::StartLeave::not_yet;
   const replica::Edition& newest = editions_.newest();
-  awaits_consent_ =
-      has_state() && program_ != newest.program.get() && loss_accepted_for_ != newest.id &&
-      plan_for(*newest.program)
-          .endangers(ByteView(state_).subspan(kLedgerBytes), has_run(ledger_in(state_), newest));
+  const st::Program& next = *newest.program;
+  const bool is_accepted = loss_accepted_for_ == newest.id;
+  const auto loses_values = [&] {
+    return !is_accepted && plan_for(next).endangers(ByteView(state_).subspan(kLedgerBytes),
+                                                    has_run(ledger_in(state_), newest));
+  };
+  const auto loses_stops = [&] {
+    return !(is_accepted && kept_stops_.is_loss_accepted()) && loss_of_stops(next).has_value();
+  };
+  awaits_consent_ = has_state() && program_ != &next && (loses_values() || loses_stops());
   return awaits_consent_ ? replica::StartLeave::needs_consent : replica::StartLeave::given;
 }
 
@@ -144,7 +146,22 @@ std::uint64_t Slot::stored_revision() const {
 }
 
 std::vector<std::string> Slot::unaccepted_losses(const st::Program& next) const {
-  return awaits_consent_ ? plan_for(next).risks() : std::vector<std::string>();
+  return awaits_consent_ ? risks(next) : std::vector<std::string>();
+}
+
+std::vector<std::string> Slot::risks(const st::Program& next) const {
+  std::vector<std::string> all = plan_for(next).risks();
+  // An alarm shows only the first.
+  if (std::optional<std::string> loss = loss_of_stops(next))
+    all.insert(all.begin(), std::move(*loss));
+  return all;
+}
+
+std::optional<std::string> Slot::loss_of_stops(const st::Program& next) const {
+  const st::Program* const held = program_;
+  if (held == &next) return std::nullopt;
+  return held != nullptr ? kept_stops_.loss(held->layout(), held->initial_image().size(), next)
+                         : kept_stops_.loss(logged_layout_, logged_image_bytes_, next);
 }
 
 const st::CarryPlan& Slot::plan_for(const st::Program& next) const {
@@ -178,6 +195,7 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
     return false;
   }
   program_ = edition.program.get();
+  kept_stops_.note(ledger_in(state));
   checkpoint_ = checkpoint;
   birth_ = checkpoint.birth;
   saved_at_ = time;

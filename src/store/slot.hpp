@@ -6,6 +6,7 @@
 #include "replica/calls/request.hpp"
 #include "replica/start/start_leave.hpp"
 #include "store/changed_stretches.hpp"
+#include "store/kept_stops.hpp"
 #include "store/log.hpp"
 
 namespace vplc::store {
@@ -37,16 +38,18 @@ class Slot {
   /// The largest image for which it has taken its memory.
   [[nodiscard]] std::size_t room() const { return room_; }
   void hold_starts(bool held) { starts_held_ = held; }
-  /// A run of that edition may drop or narrow stored values.
-  void accept_loss(std::uint64_t edition) { loss_accepted_for_ = edition; }
+  /// A run of that edition may drop or narrow stored values, and the Stop presses that are kept
+  /// now.
+  void accept_loss(std::uint64_t edition) {
+    kept_stops_.accept_loss();
+    loss_accepted_for_ = edition;
+  }
   /// What a run of `next` may lose, if the last start was refused for that. Not at the same time
   /// as `forget_offer`.
   [[nodiscard]] std::vector<std::string> unaccepted_losses(const st::Program& next) const;
   [[nodiscard]] bool awaits_consent() const { return awaits_consent_; }
   /// The same, whether or not a start was tried.
-  [[nodiscard]] std::vector<std::string> risks(const st::Program& next) const {
-    return plan_for(next).risks();
-  }
+  [[nodiscard]] std::vector<std::string> risks(const st::Program& next) const;
 
   // For the lane. The first three are as in replica::Platform.
   bool save(const replica::Checkpoint& checkpoint, ByteView state, Duration time);
@@ -100,6 +103,8 @@ class Slot {
   void put_state(Log& log);
   /// From the state that is held now.
   const st::CarryPlan& plan_for(const st::Program& next) const;
+  /// The same, for the Stop presses that it keeps.
+  [[nodiscard]] std::optional<std::string> loss_of_stops(const st::Program& next) const;
   /// The state after a warm restart of the newest program. `losses` may be null.
   Bytes warm(std::vector<std::string>* losses) const;
 
@@ -124,6 +129,7 @@ class Slot {
   std::atomic<const st::Program*> program_;
   replica::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
+  KeptStops kept_stops_;
 
   /// A larger buffer for `state_`, which the lane takes once it needs it. It only tries the lock.
   Bytes larger_;

@@ -21,7 +21,11 @@ bool contain(const std::function<void()>& step) {
     step();
     return true;
   } catch (const std::exception& error) {
-    os::log(std::string("vplc: dropped an API connection: ") + error.what());
+    try {
+      os::log(std::string("vplc: dropped an API connection: ") + error.what());
+    } catch (const std::bad_alloc&) {
+      // A lack of memory is the likeliest cause, and must not end the host.
+    }
     return false;
   }
 }

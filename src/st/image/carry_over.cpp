@@ -334,6 +334,7 @@ class Carrier {
         after[0] = (after[0] & ~mask) | (before[0] >> place & 1U) << shift.value_or(0);
         return true;
       });
+      plan.note_moved_bit(place, shift.value_or(0));
     }
     note_carried(from, to, mask, static_cast<int>(shift.value_or(0)) - static_cast<int>(place));
   }

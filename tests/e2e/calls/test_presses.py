@@ -7,7 +7,6 @@ import select
 import struct
 
 from calls.test_order import OrderCase
-from known_bug import known_bug
 from plant_case import own_network
 
 PROGRAM = """PROGRAM Line
@@ -143,17 +142,59 @@ class PressesTest(OrderCase):
                           .replace("Halt", name))
         return up
 
-    def deploy_while_off_and_start(self, up):
+    def deploy_while_off(self, up):
         self.assertEqual(self.interrupt(up), 0)
         self.run_vplc("deploy", self.plant, "--stopped")
         self.start("up", self.plant)
+
+    def start_once_stopped(self):
         self.wait_for_state("stopped")
         self.run_vplc("start", self.plant, "line")
+
+    def deploy_while_off_and_start(self, up):
+        self.deploy_while_off(up)
+        self.start_once_stopped()
         self.wait_for(lambda: self.value("Ran") == "TRUE", "the task's run")
 
     def test_a_stop_outlasts_a_deploy_while_the_hosts_are_off(self):
         self.deploy_while_off_and_start(self.keep_a_stop_and_move_its_button_to("Halt"))
         self.assertEqual([self.value("Run"), self.value("Halt")], ["FALSE", "FALSE"])
+
+    def keep_a_stop_and_swap_the_buttons_bits(self):
+        """A byte that holds both buttons stays where it is."""
+        def write(start, halt):
+            (self.folder / "line.st").write_text(PROGRAM.replace("Start, Halt,", "").replace(
+                "Edge :", f"Keys AT %MB0 : BYTE; Start AT %MX0.{start} : BOOL; "
+                          f"Halt AT %MX0.{halt} : BOOL; Edge :"))
+        write(0, 1)
+        up = self.up()
+        self.press("Start")
+        self.run_vplc("stop", self.plant, "line")
+        self.press("Halt")
+        write(1, 0)
+        return up
+
+    def start_and_expect_the_stop(self):
+        self.start_once_stopped()
+        self.wait_for(lambda: self.value("Run") == "FALSE", "the stop")
+        self.assertEqual(self.value("Presses"), "1")
+
+    def test_a_stop_follows_its_button_to_another_bit(self):
+        self.keep_a_stop_and_swap_the_buttons_bits()
+        self.run_vplc("deploy", self.plant)
+        self.start_and_expect_the_stop()
+
+    def test_so_it_does_while_the_hosts_are_off(self):
+        self.deploy_while_off(self.keep_a_stop_and_swap_the_buttons_bits())
+        self.start_and_expect_the_stop()
+
+    def test_it_is_not_left_to_the_button_that_takes_a_renamed_ones_bit(self):
+        self.keep_a_stop_and_swap_the_buttons_bits()
+        source = self.folder / "line.st"
+        source.write_text(source.read_text().replace("Halt", "Off"))
+        self.rewrite_plant(self.plant.read_text().replace("line.Halt", "line.Off"))
+        refused = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("keeps a Stop press", refused.stderr)
 
     def test_a_deploy_that_renames_a_button_waits_until_its_stop_is_taken(self):
         self.keep_a_stop_and_move_its_button_to("Off")
@@ -172,10 +213,28 @@ class PressesTest(OrderCase):
         self.run_vplc("deploy", self.plant)
         self.assertEqual(self.value("Off"), "FALSE")
 
+    def rename_a_kept_stops_button_while_off(self):
+        self.deploy_while_off(self.keep_a_stop_and_move_its_button_to("Off"))
+        self.wait_for(lambda: "a Stop press" in self.try_vplc("status", self.plant).stdout,
+                      "the alarm")
+        self.wait_for_hosts()
+
     def test_a_stop_outlasts_a_new_name_while_the_hosts_are_off(self):
-        self.deploy_while_off_and_start(self.keep_a_stop_and_move_its_button_to("Off"))
-        with known_bug("restart-drops-a-stop-whose-button-is-gone", "runs"):
-            self.assertEqual(self.value("Run"), "FALSE", "it runs")
+        self.rename_a_kept_stops_button_while_off()
+        self.assertNotEqual(self.try_vplc("start", self.plant, "line").returncode, 0)
+        source = self.folder / "line.st"
+        source.write_text(source.read_text().replace("Off", "Halt"))
+        self.rewrite_plant(self.plant.read_text().replace("line.Off", "line.Halt"))
+        self.run_vplc("deploy", self.plant)
+        self.start_and_expect_the_stop()
+
+    def test_consent_gives_that_stop_up_and_the_controller_stays_stopped(self):
+        self.rename_a_kept_stops_button_while_off()
+        self.wait_for(lambda: "! a Stop press" in self.try_vplc("deploy", self.plant).stdout,
+                      "the question")
+        self.run_vplc("deploy", self.plant, "--accept-loss")
+        self.wait_for_state("stopped")
+        self.assertEqual(self.value("Off"), "FALSE")
 
     def test_neither_a_released_force_nor_a_restore_leaves_a_button_on(self):
         self.up()

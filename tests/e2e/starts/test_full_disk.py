@@ -35,6 +35,18 @@ class FullDiskTest(PlantCase):
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
         self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
 
+    def test_a_shutdown_names_a_controller_if_most_of_its_disks_fail(self):
+        primary = self.primary_of("line", seat=0)
+        full = [name for name in HOSTS if name != primary]
+        for name in full:
+            resource.prlimit(self.hosts[name].pid, resource.RLIMIT_FSIZE, (0, 0))
+            self.wait_for(
+                lambda name=name: "refuses writes" in str(self.status()["hosts"][name]), "an alarm"
+            )
+        done = self.run_vplc("shutdown", self.plant, statuses=(1,))
+        self.assertIn(f"line may need `vplc resume`, since the disks of {', '.join(full)}",
+                      done.stderr)
+
     def test_a_stop_or_force_that_no_disk_has_says_so(self):
         for host in self.hosts.values():
             resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))

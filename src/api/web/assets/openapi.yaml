@@ -661,7 +661,7 @@ components:
         forgotten: {type: boolean, description: "The repeat came too late to be told from a new change, and was not made"}
         lacks_receipt: {type: boolean, description: "The controller has a third host, but no third disk has confirmed this change yet"}
         unseen: {type: boolean, description: "The write was made, but some task may not see its press. Look at the machine, and press again with a new id"}
-        unsaved: {type: boolean, description: "The stop, write or restore is in effect, but too few disks have it"}
+        unsaved: {type: boolean, description: "The stop, write or restore is in effect, but too few disks have it. Of a shutdown: the host's disk takes no writes"}
         overtaken: {type: boolean, description: "A stop may have been given after this start or resume, and stands"}
         not_lost: {type: boolean, description: A restart found nothing to do}
         ask: {type: integer, description: Used between hosts}
