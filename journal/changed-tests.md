@@ -1040,3 +1040,10 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | Thirteen rows left `tests/open/bugs.py` | As strict. Their scripts stay, and must now pass |
 | `StayValidOnAHostThatHasMissedTheirSendersMove` restarts the outdated host, and excuses deadlines | It was weaker, since the excuse also covered the takeover. It now ends before that |
 | `crossed` [begins no fault of a network after the storm's end](bugs/simulated-switch-dies-after-the-storm.md), if segments have one port | Made by this reader, so it has had no second one. It drops only a fault that fell into the time for recovery |
+
+### Kept stops
+
+| Change | Verdict |
+|---|---|
+| The tests of kept stops, rollbacks after healing, failed syncs, wide strings and the upgrade | As strict. They only add cases |
+| `test_a_stop_outlasts_a_new_name_while_the_hosts_are_off` | As strict, by its author alone. The start is now refused, and the stop must still be taken once the button has its old name again |
