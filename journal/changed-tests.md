@@ -1047,3 +1047,9 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 |---|---|
 | The tests of kept stops, rollbacks after healing, failed syncs, wide strings and the upgrade | As strict. They only add cases |
 | `test_a_stop_outlasts_a_new_name_while_the_hosts_are_off` | As strict, by its author alone. The start is now refused, and the stop must still be taken once the button has its old name again |
+### The order of starts and stops
+
+| Change | Verdict |
+|---|---|
+| `OwnStops.*` demand a mark, and no longer a date | As strict. Each case has its counterpart |
+| `opcua/test/write.js` lost its test of `other_stop` | As strict. That field is gone, and the next test demands the date of arrival in both of its cases |

@@ -1,6 +1,7 @@
 // Until when a write may be begun.
 import { setMaxListeners } from "node:events";
 import { performance } from "node:perf_hooks";
+import { setImmediate as turn } from "node:timers/promises";
 
 const LONGEST_MS = 10000;
 const TICK_MS = 25;
@@ -8,6 +9,11 @@ const TICKS = 4;
 const FREEZE_MS = 500;
 /** Ticks that are older have had a stall between them. */
 const OLDEST_TICK_MS = 2 * TICKS * TICK_MS;
+/** So often it notes that all which has come is read. The library takes some turns over that. */
+const LOOK_MS = 5;
+const TURNS_OF_READING = 3;
+/** A request may be dated so much too late, since a host takes it for 20 ms older than it is told. */
+const SLACK_MS = 2 * LOOK_MS;
 
 export class Deadlines {
   constructor() {
@@ -20,6 +26,15 @@ export class Deadlines {
     this.isBehind = false;
     this.idleMs = 0;
     setInterval(() => this.tick(), TICK_MS).unref();
+    /** All requests that came before this have been read. */
+    this.readUntil = performance.now();
+    setInterval(() => this.look(), LOOK_MS).unref();
+  }
+
+  async look() {
+    const now = performance.now();
+    for (let turns = 0; turns < TURNS_OF_READING; turns++) await turn();
+    this.readUntil = now;
   }
 
   tick() {
@@ -34,7 +49,8 @@ export class Deadlines {
   /** When a request that has just been read came, if it may have waited in a stall. Or else now. */
   arrival() {
     const now = performance.now();
-    return now - this.ticks[0] > OLDEST_TICK_MS ? this.ticks[0] : now;
+    if (now - this.ticks[0] > OLDEST_TICK_MS) return this.ticks[0];
+    return Math.min(now, this.readUntil + SLACK_MS);
   }
 
   /**

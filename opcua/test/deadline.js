@@ -35,3 +35,11 @@ test("a request that is read after a short stall came before it", async () => {
   await sleep(1);
   assert.ok(deadlines.arrival() <= before);
 });
+
+test("so did one that is read after a stall of 40 ms, give or take 10", async () => {
+  const deadlines = new Deadlines();
+  const before = performance.now();
+  standStill(40);
+  await sleep(1);
+  assert.ok(deadlines.arrival() <= before + 10);
+});

@@ -39,8 +39,11 @@ struct Series {
     if (is_flag()) return (value == kTrue ? 1 : 0) == *tag->stop_value;
     const std::int64_t stop = *tag->stop_value;
     // A bit string has the bits of a signed number of its size.
-    const int bits = elementary == "WORD" ? 16 : elementary == "DWORD" ? 32 : 64;
-    if (stop < 0 && elementary.ends_with("WORD"))
+    const int bits = elementary == "BYTE"    ? 8
+                     : elementary == "WORD"  ? 16
+                     : elementary == "DWORD" ? 32
+                                             : 64;
+    if (stop < 0 && (elementary == "BYTE" || elementary.ends_with("WORD")))
       return value == std::to_string(static_cast<std::uint64_t>(stop) & UINT64_MAX >> (64 - bits));
     return value == stream::literal_of(stop, elementary) || parse_number<double>(value) == stop;
   }

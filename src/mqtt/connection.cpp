@@ -192,11 +192,12 @@ void Connection::set_callbacks() {
     auto& self = *static_cast<Connection*>(owner);
     self.acknowledged_ |= id == self.leave_id_;
   });
-  mosquitto_message_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner,
+  mosquitto_message_callback_set(client_.get(), [](mosquitto* client, void* owner,
                                                    const mosquitto_message* message) {
     const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
-    static_cast<Connection*>(owner)->inbox_.push_back(
-        {message->topic, std::string(payload), message->retain});
+    auto& self = *static_cast<Connection*>(owner);
+    self.inbox_.push_back({message->topic, std::string(payload), message->retain,
+                           self.arrivals_.earliest(mosquitto_socket(client))});
   });
 }
 
@@ -237,7 +238,9 @@ void Connection::exchange(Duration wait) {
     pollfd socket{mosquitto_socket(client),
                   static_cast<short>(POLLIN | (mosquitto_want_write(client) ? POLLOUT : 0))};
     if (socket.fd < 0) fail("the connection was lost");
-    if (socket.fd < 0 || poll(&socket, 1, turn == 0 ? static_cast<int>(wait / 1ms) : 0) <= 0) break;
+    if (socket.fd < 0) break;
+    arrivals_.look(socket.fd);
+    if (poll(&socket, 1, turn == 0 ? static_cast<int>(wait / 1ms) : 0) <= 0) break;
     // TLS may hold packets that it has read already, so reading goes on while there are results.
     for (std::size_t had = SIZE_MAX; failure_.empty() && had != inbox_.size();) {
       had = inbox_.size();

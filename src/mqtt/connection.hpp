@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/networks.hpp"
+#include "mqtt/arrivals.hpp"
 #include "plant/description/scada.hpp"
 
 struct mosquitto;
@@ -20,6 +21,8 @@ struct Message {
   std::string payload;
   /// Its sender asked the broker to keep it.
   bool retained = false;
+  /// Of one that was received: it had not reached this machine by then.
+  Instant came_after{};
 };
 
 /// For one thread.
@@ -115,6 +118,7 @@ class Connection {
   bool acknowledged_ = false;
   int leave_id_ = -1;
   std::string failure_;
+  Arrivals arrivals_;
   std::vector<Message> inbox_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
 };

@@ -15,8 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStep = 20ms;
-/// Two steps that take longer had a stall.
-constexpr Duration kLongestSteps = 100ms;
 /// So that the births come together, as a rule. A slow or lost controller delays them no longer.
 constexpr Duration kWaitForDevices = 500ms;
 constexpr std::size_t kMaxCommandBytes = 1U << 20;
@@ -56,8 +54,7 @@ Session::Session(stream::DescriptionSource source, const Outset& outset, Errands
       connection_(mqtt_, description_.plant->keys_folder, terms_of(mqtt_, outset)),
       wanted_(mqtt_.primary_host.empty()),
       state_time_(outset.state_time),
-      settled_since_(os::now()),
-      looked_at_(settled_since_) {}
+      settled_since_(os::now()) {}
 
 Session::~Session() {
   errands_.cancel();
@@ -66,9 +63,7 @@ Session::~Session() {
 
 void Session::step() {
   const bool waits_for_broker = !subscription_ || connection_.congested();
-  const Instant began = os::now();
   for (const Message& message : connection_.pump(waits_for_broker ? kStep : 0s)) receive(message);
-  looked_at_ = began;
   if (!was_accepted()) settled_since_ = os::now();
   if (!connection_.ready() || !wanted_) return;
   follow_plant();
@@ -139,7 +134,7 @@ void Session::take_command(const Message& message) {
     }
     const std::vector<Command> commands = decode_commands(message.payload);
     if (message.topic != topic_of(mqtt_, "NCMD")) {
-      return obey(message.topic.substr(message.topic.rfind('/') + 1), commands);
+      return obey(message.topic.substr(message.topic.rfind('/') + 1), commands, message.came_after);
     }
     for (const Command& command : commands) {
       if (command.name != kRebirth) {
@@ -162,7 +157,8 @@ void Session::hear_state(std::string_view payload) {
   wanted_ = state->online;
 }
 
-void Session::obey(const std::string& device, const std::vector<Command>& commands) {
+void Session::obey(const std::string& device, const std::vector<Command>& commands,
+                   Instant came_after) {
   if (commands.empty()) return;
   plant::TagName name{device, commands.front().name};
   try {
@@ -183,7 +179,7 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
                "Send the others as commands of their own");
     }
     const Instant now = os::now();
-    errands_.add(std::move(errands), now, now - looked_at_ > kLongestSteps ? now - looked_at_ : 0s);
+    errands_.add(std::move(errands), now, now - came_after);
     // A press changes no value, and SCADA may show what it has sent until it hears another.
     for (const Metric& metric : metrics) {
       if (metric.tag->momentary) repeat(metric.tag->name);

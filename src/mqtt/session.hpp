@@ -60,7 +60,7 @@ class Session {
   void receive(const Message& message);
   void take_command(const Message& message);
   void hear_state(std::string_view payload);
-  void obey(const std::string& device, const std::vector<Command>& commands);
+  void obey(const std::string& device, const std::vector<Command>& commands, Instant came_after);
   /// Throws InputError.
   [[nodiscard]] Metric metric_for(const plant::TagName& name, const Command& command) const;
   void repeat(const plant::TagName& name);
@@ -87,8 +87,6 @@ class Session {
   std::set<std::string> unechoed_births_;
   /// When the connection was last not ready, or the broker behind with a birth.
   Instant settled_since_;
-  /// What it reads now had not come by then.
-  Instant looked_at_;
 };
 
 }  // namespace vplc::mqtt

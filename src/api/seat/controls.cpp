@@ -6,6 +6,7 @@
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "deploy/agent/installer.hpp"
+#include "plant/description/stop_values.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::api {
@@ -14,13 +15,7 @@ namespace {
 using Found = std::pair<replica::WatchedValue, Control>;
 
 Bytes stop_value_of(const st::Program& program, const st::Tag& tag, std::int32_t value) try {
-  // A bit string has the bits of a signed number of its size.
-  if (value < 0 && tag.type->is(st::Kind::bits)) {
-    const auto bits = static_cast<std::uint64_t>(std::int64_t{value});
-    return bytes_of(program, tag, std::to_string(bits & UINT64_MAX >> (64 - 8 * tag.type->size)));
-  }
-  if (!tag.type->is(st::Kind::boolean)) return bytes_of(program, tag, std::to_string(value));
-  return bytes_of(program, tag, value != 0 ? "TRUE" : "FALSE");
+  return bytes_of(program, tag, plant::stop_literal_of(tag, value));
 } catch (const InputError&) {
   return {};
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "st/types/type.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -39,6 +40,22 @@ void require_stop_values(const Plant& plant) {
   throw InputError(places +
                    "Give the value that stops the machine: false for a Run switch or a Start "
                    "button, and true for a Stop button. For a setpoint, give \"none\"");
+}
+
+std::string stop_literal_of(const st::Tag& tag, std::int32_t value) {
+  if (tag.type->is(st::Kind::boolean)) return value != 0 ? "TRUE" : "FALSE";
+  if (value >= 0 || !tag.type->is(st::Kind::bits)) return std::to_string(value);
+  // A bit string has the bits of a signed number of its size.
+  const auto bits = static_cast<std::uint64_t>(std::int64_t{value});
+  return std::to_string(bits & UINT64_MAX >> (64 - 8 * tag.type->size));
+}
+
+void check_stop_value(const st::Program& program, const st::Tag& tag, std::int32_t value) try {
+  (void)program.parse(tag, stop_literal_of(tag, value));
+} catch (const InputError&) {
+  throw InputError(fmt::format(
+      "it is {}, which cannot hold the 'stop_value' {}. Give one that it can hold, or \"none\"",
+      tag.type_name, value));
 }
 
 }  // namespace vplc::plant

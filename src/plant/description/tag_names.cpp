@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "plant/description/stop_values.hpp"
 #include "st/declarations.hpp"
 #include "st/image/tags.hpp"
 #include "st/links.hpp"
@@ -18,6 +19,8 @@ namespace {
 void check_use(const Exposed& exposed, const st::Program& program, const st::Tag& tag) {
   const st::Type& type = *tag.type;
   if (st::rules_of(program) >= Level::k0_9) st::require_own_value(tag);
+  if (exposed.stop_value && st::rules_of(program) >= Level::k0_9)
+    check_stop_value(program, tag, *exposed.stop_value);
   if (exposed.writable && !tag.writable) {
     throw InputError("it cannot be written: it is an input, a constant or a reference");
   }

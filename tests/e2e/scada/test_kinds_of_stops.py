@@ -86,3 +86,10 @@ class KindsOfStopsTest(PlantCase):
         panel.sendall(frame(struct.pack(">BHHBB", 15, 0, 2, 1, 0b10)))
         self.assertEqual(panel.recv(100)[7:], bytes([0x8F, 11]))
         self.assertEqual(self.value("Run"), "FALSE")
+
+    def test_a_stop_value_that_its_variable_cannot_hold_is_refused(self):
+        (program,) = self.folder.glob("*.st")
+        program.write_text(PROGRAM.replace("Speed : REAL", "Speed : INT(1..9)"))
+        checked = self.try_vplc("check", self.plant)
+        self.assertNotEqual(checked.returncode, 0)
+        self.assertIn("cannot hold the 'stop_value' 0", checked.stderr)
