@@ -1039,7 +1039,7 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | `one_network_that_drops_full_packets_blinds_commands.py` | Stricter. It also demands the alarm |
 | Thirteen rows left `tests/open/bugs.py` | As strict. Their scripts stay, and must now pass |
 | `StayValidOnAHostThatHasMissedTheirSendersMove` restarts the outdated host, and excuses deadlines | It was weaker, since the excuse also covered the takeover. It now ends before that |
-| `crossed` [begins no fault of a network after the storm's end](bugs/simulated-switch-dies-after-the-storm.md), if segments have one port | Made by this reader, so it has had no second one. It drops only a fault that fell into the time for recovery |
+| `crossed` [begins no fault of a network after the storm's end](bugs/simulated-switch-dies-after-the-storm.md), if segments have one port | As strict, by a further reader. Only the end of a storm mends the network, and it would have ended this fault had it begun a moment earlier. No check and no random draw has changed |
 
 ### Kept stops
 
