@@ -829,6 +829,7 @@ A model tester read the change of `CutFromStations` that came with its fix. It i
 
 | Change | Why |
 |---|---|
+| In `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStop...`, the connection whose start must be made has been heard a second before | The test demanded a start that may be as old as the run, on a host that was refilled since and so cannot date other clients' stops. That passed only by the bug that a first run ignored such stops. All its refusals are demanded as before |
 | `OwnStops` and `opcua/test/write.js` demand the mark that a start names, and no longer a later date | Stricter. A start now always keeps the date of its arrival, which makes the test of `other_stop` part of the next one |
 | The simulator's auditor demands every confirmed stop of a resume that runs, beside a silent host too. A storm's operator starts a stopped controller only if its run began from a scan with forces | Both make checks strict again that second readers had found weaker. `Audit.*` shows that they can fail |
 | `DirectDevices.NeedThreeHostsOrNoStandby` expects another text for `standbys = 2` on three hosts. The simulator's histories with stock devices name their hosts by `kHosts`, and demand the same on three | They also run on four hosts with two standbys. There one allows a seventh move, since one more copy is tried, and one expects `protected` after a cut and a death |

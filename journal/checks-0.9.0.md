@@ -55,6 +55,17 @@ To settle it, we ran five rounds of 30 s and six kills on a quiet machine. The t
 The turns are not to blame for the gaps. Every gap of over 1.3 periods at 10 ms came with a lane that stalled for 4 to 20 ms. The medians are still 0.3 periods above 0.8.0's at both periods, and that is not traced.
 The turns do explain the takeovers, which were [regroups that the drill miscounted](bugs/late-regroup-counts-as-unprovoked.md), and the longer drills: [repairs are slow](bugs/repairs-are-slow-on-a-wide-network.md).
 
+## What the tests of the way cost thousands of adapters
+
+These are three alternated runs of `bench/stock_plant.py --duration 36s --kills 7` on a quiet machine. None had a trip or a wrong output.
+
+| Build | Gap at 2 ms | Gap at 10 ms | Gap at 100 ms | µs an exchange |
+|---|---|---|---|---|
+| 652dda95 | 3.82, 3.53, 3.15 | 2.50, 2.01, 2.02 | 1.33, 1.52, 1.51 | 13.0, 11.3, 11.1 |
+| 9a30416f | 3.76, 3.26, 3.08 | 2.18, 3.00, 2.79 | 1.31, 2.00, 1.30 | 12.4, 11.8, 11.2 |
+
+The gap at 10 ms was longer in two runs of three, which is not traced.
+
 ## Checks that failed
 
 | Commit | Check | Cause |
@@ -77,6 +88,7 @@ The turns do explain the takeovers, which were [regroups that the drill miscount
 | d1bc850d, seeds 1000 to 1300 of each family | `overlap` 1073 missed a deadline, as it does with 0.8.0 | Two hosts of three stalled together |
 | The same | `rubato` 1085 gave `wrong_time` | A false finding. The check of pace began at a frame that the network had held up for 97 ms |
 | d1bc850d | Lint | One finding of clang-tidy in a test |
-| d1bc850d, beside a load of 50 on 32 CPUs | `test_fault_tour` | A takeover with no fault fell into the cut of the filler's first cable. The successor got no connection there, and locked the `stay_safe` filler. Four runs on less busy CPUs passed. The takeover is not traced |
+| d1bc850d, beside a load of 50 on 32 CPUs | `test_fault_tour` | A takeover with no fault fell into the cut of the filler's first cable. The successor got no connection there, and locked the `stay_safe` filler. Four runs on less busy CPUs passed. The takeover is not traced, and 344 more such cuts did not repeat it |
+| 5b01800d | `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStop...` | The test [relied on a bug](changed-tests.md#090) that this commit fixed |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. It now starts only one whose run began from a scan with forces.

@@ -109,6 +109,7 @@ struct Connection {
       const Instant now =
           plant.host(plant.world.primary(0).value()).clock().read(plant.world.now());
       request.panel = {address, number, now - (plant.world.now() - opened), !starts, starts};
+      if (is_polling) request.panel->heard = now - 1s;
     });
   }
 
@@ -127,6 +128,8 @@ struct Connection {
   std::uint32_t address = 1;
   std::uint32_t number = static_cast<std::uint32_t>(plant.world.random().next() | 1);
   Duration opened = plant.world.now();
+  /// It has had an answer within the last second. Otherwise its request may be as old as it is.
+  bool is_polling = false;
 };
 
 constexpr bool kStart = true;
@@ -138,7 +141,7 @@ TEST(OvertakenStart, OfAPanelIsOneWhoseConnectionMissedAStopOfItsAddressAndNoSto
     Scenario plant({.standbys = 2, .period = 20ms, .clients = 0}, seed);
     plant.world.excuse_deadlines();
     const Connection held{plant};
-    const Connection used{plant};
+    const Connection used{.plant = plant, .is_polling = true};
     const Connection neighbour{plant, 2};
     EXPECT_TRUE(used.send(kStop));
     change_primary(plant, false);
