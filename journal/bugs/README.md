@@ -2,18 +2,17 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 130
+## Open: 123
 
 ### Access
 
-- [An empty host that starts alone takes a level with no commit](empty-host-guesses-the-level.md)
+- [A busy controller still answers some writes with 504](busy-controller-answers-some-writes-late.md)
 - [KB23: on three hosts, named tokens get 503 after a restart beside a dead host](kb23-restart-beside-dead-host-stops-tokens.md)
 - [The reference plant once did not start](reference-plant-once-did-not-start.md)
 - [Stalled host was found down](stalled-host-was-found-down.md)
 
 ### Clients
 
-- [A busy controller still answers some writes with 504](busy-controller-answers-some-writes-late.md)
 - [On a busy CPU, streams and SCADA's stops are late](busy-cpu-delays-streams.md)
 - [Some findings of the checkers are false or unexplained](checks-with-unexplained-findings.md)
 - [A flood of requests with no token slows the API](flood-without-token-slows-api.md)
@@ -34,14 +33,13 @@
 - [Free memory creeps up over hundreds of deploys](free-memory-creeps-up-with-deploys.md)
 - [Large descriptions pass 256 mb](large-descriptions-pass-256-mb.md)
 - [A server from before a rebuild wins if its revision is dated ahead](old-line-that-is-dated-ahead-wins.md)
-- [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [Planning a change of a large program takes a host past 256 MB](planning-a-large-change-passes-256-mb.md)
+- [Hosts that reach a limit on memory while they plan a change abort](planning-at-a-limit-aborts-hosts.md)
 - [Rare simulated histories that no fix has ended](rare-simulated-histories.md)
 - [A rebuilt plant leaves a controller lost that was once relocated](rebuild-loses-a-relocated-controller.md)
 - [A controller that is started again during its relocation takes no calls](refused-relocation-traps-a-controller.md)
 - [After a rollback, an edit of the same lines is refused](rolled-back-change-needs-keep.md)
 - [A shutdown does not bind a server that boots later](shutdown-binds-no-server-that-boots-later.md)
-- [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Devices and fields
 
@@ -49,35 +47,27 @@
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
-- [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
 - [A host that is cut off in two steps wins its controllers, and then stops them](kb17-staggered-cut.md)
-- [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
-- [A lossy cable at the devices moves the controller again and again](lossy-devices-move-the-controller.md)
 - [A host that loses packets can trip stock devices](lossy-host-stops-devices.md)
 - [Eight units that die together trip a sound one at their gateway](many-dead-units-trip-a-neighbour.md)
 - [Hundreds of stock devices trip with no fault](many-devices-trip-with-no-fault.md)
-- [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
+- [A move during an adapter's silence trips it early (open)](move-in-a-silence-trips-an-adapter.md)
 - [An adapter whose status never says "run" delays a start](mute-status-delays-a-start.md)
-- [While one device is off, each drain shows the controller as degraded](off-device-makes-drains-degraded.md)
 - [A new period for a controller with no couplers cuts off every field of 0.7.0](old-field-is-cut-off-by-a-new-period.md)
 - [A field that has missed a move drops the device's outputs briefly](outdated-field-drops-outputs.md)
 - [A host whose clock stood still writes old outputs](paused-machine-writes-old-outputs.md)
-- [The program runs on while an adapter or station gets no outputs](program-runs-on-beside-a-deaf-adapter.md)
+- [The program runs on while an adapter or station gets no outputs (partly open)](program-runs-on-beside-a-deaf-adapter.md)
 - [`protected` is false just after a field restarts](protected-after-a-field-restarts.md)
+- [The return to a host whose outputs are dropped trips the line again](return-to-a-mute-host-trips-again.md)
 - [A controller that was stopped and then changed says that its outputs may be on](safe-outputs-raise-an-alarm.md)
 - [A second takeover soon after a shorter period freezes the devices](second-takeover-waits-for-an-ended-lease.md)
 - [A stalled CPU adds to a stock device's pause](stall-adds-to-a-devices-pause.md)
-- [Stalls of device threads in turn trip the devices](stalls-in-turn-trip-devices.md)
-- [A station gets another's connection and parameters](station-gets-anothers-parameters.md)
 - [A takeover loses a pulse on a stock device's latched input](takeover-loses-a-devices-pulse.md)
-- [The tests of the way need up to eight connections](tests-need-eight-connections.md)
-- [The hosts' own tests of the way trip Modbus devices](tests-of-the-way-trip-modbus-devices.md)
 - [Thousands of adapters on one machine can fall into an overload that lasts](thousands-of-adapters-overload-a-machine.md)
 - [Plants of thousands of stock devices outlive deaths with no trip only in some runs](thousands-of-devices-trip-in-deaths.md)
-- [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
 
 ### Drills and tests
 
@@ -105,26 +95,25 @@
 - [After a clean stop, three hosts start only together](clean-start-needs-every-host.md)
 - [Cycles go back if every disk has forgotten resumes](cycles-fall-after-forgotten-resumes.md)
 - [Beside a dead host, a doubted log stops writes](doubted-log-beside-a-dead-host.md)
+- [An empty host that starts alone takes a level with no commit](empty-host-guesses-the-level.md)
 - [Open: a resume that fails ends a claim that was still under way](failed-resume-ends-a-claim.md)
 - [Full disk outranks a rack](full-disk-outranks-a-rack.md)
 - [Some promises rest on little evidence](gaps-in-the-evidence.md)
 - [A resume needs `--force` though nothing was lost](needless-forced-resumes.md)
-- [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
 - [A packaged host can take 15 minutes to stop](packaged-host-stops-slowly.md)
 - [Periods of 1 ms and 500 us are accepted, but do not hold](periods-under-2-ms-do-not-hold.md)
 - [A fault or a power cut leaves half a sliced run in retained values (partly open)](power-cut-leaves-half-a-run.md)
 - [Two forced resumes miss each other](rival-forced-resumes.md)
+- [With three of five hosts up, one of them restarted, a controller takes no write](three-deaths-of-five-block-writes.md)
 
 ### Status and history
 
 - [Commands were missing from the history, and a capture lacked its cause](events-were-missing-from-the-history.md)
-- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [Healing a rack takes minutes](healing-a-rack-takes-minutes.md)
 - [A start on few CPUs never ended, and said lost (KB15)](n9-start-collapses-on-few-cpus.md)
 - [One host of 300 passed 256 MB](one-host-of-300-passes-256-mb.md)
-- [A station that needs over 10 s to get ready never connects](slow-station-never-connects.md)
+- [After a shutdown, a second standby that comes back alone raises the alarm for outputs](second-standby-doubts-a-shutdown.md)
 - [A storm costs each host more history in a larger plant](storm-writes-more-history-in-a-larger-plant.md)
-- [A lost answer and a takeover end a station's alarms](takeover-ends-a-stations-alarms.md)
 
 ### Takeovers
 
@@ -132,10 +121,13 @@
 - [With all couplers off, one failure took both a member and the only voter](couplers-off-and-a-lone-witness.md)
 - [A primary that is cut off beats standbys that pause](cut-off-primary-beats-paused-standbys.md)
 - [A standby that reaches no device takes the line from a sound primary](cut-off-standby-takes-the-devices.md)
+- [A dead spare in another rack delays the witness that stands in for the couplers](dead-spare-delays-a-witness.md)
 - [A death in a scan that was longer than usual missed the deadline](death-in-a-longer-scan.md)
 - [A host's departure skipped a scan](departure-skips-a-scan.md)
+- [A drain of large controllers floods a narrow network](drain-floods-a-narrow-network.md)
 - [Drain leaves a controller degraded](drain-leaves-a-controller-degraded.md)
 - [A former host could pass for the heir](former-host-could-pass-for-the-heir.md)
+- [On a network that is nearly full, a large plant's start or a rack's death never ends](full-network-keeps-a-large-plant-down.md)
 - [Half of the couplers go off and a host dies within two periods](kb18-couplers-off-then-death.md)
 - [A resume is needed though little or nothing was lost](kb19-resume-with-no-copy-destroyed.md)
 - [With one standby, a stall and a death lose the controller](kb20-stall-then-death.md)
@@ -150,18 +142,19 @@
 - [The families `overlap` and `links` excuse cases in which deadlines are missed](kb39-overlap-and-links-excuses.md)
 - [Open: another thread can share a lane's heap](lane-shares-its-heap.md)
 - [Long scans still cost a line in a cut](long-scans-and-one-standby.md)
-- [A lossy path to the couplers moves lines away and back without end](lossy-path-moves-lines-without-end.md)
+- [On a network that loses packets everywhere, a controller stays off its usual host](lossy-network-keeps-lines-away.md)
 - [Lost knocks spread a loop](lost-knocks-spread-a-loop.md)
 - [Multicast and the primary fail in one period](multicast-and-primary-fail-together.md)
 - [The reference load has hundreds of takeovers with no fault](needless-takeovers-at-full-load.md)
 - [Open: one fault can degrade a scan](one-fault-degrades-a-scan.md)
 - [A pause of all hosts can triple the frames](pause-triples-the-frames.md)
 - [`protected` can rest on a standby that cannot hear an adapter or pass a station's frames](protected-rests-on-a-deaf-standby.md)
-- [After a death, slow controllers wait seconds for their new standbys](repairs-are-slow-on-a-wide-network.md)
+- [After a death, slow controllers wait seconds for their second standbys](repairs-are-slow-on-a-wide-network.md)
 - [Open: a standby is slow to return after a cut during which couplers were removed](slow-return-after-cut-and-rewiring.md)
 - [A primary with one standby stays behind a port that drops its full packets](small-mtu-on-one-network.md)
 - [A clean stop with delays between the hosts left controllers `lost`](staggered-stop-loses-controllers.md)
 - [With no real-time priority, a stall begins a storm](stall-with-no-priority-begins-a-storm.md)
+- [A takeover counts a trip again](takeover-counts-a-trip-again.md)
 - [Open: a simulated storm ends badly](two-storms-end-badly.md)
 
 ## Assumed: 1
@@ -170,7 +163,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 1063
+## Closed: 1117
 
 ### Access
 
@@ -178,6 +171,7 @@
 - [An add-on instruction called Max is refused](add-on-called-max-is-refused.md)
 - [An added task resets the running PROGRAM](added-task-resets-a-program.md)
 - [An offline run drops a row of empty cells](an-offline-run-drops-a-row-of-empty-cells.md)
+- [Another plant overwrites the values of a removed controller](another-plant-deletes-a-removed-controller.md)
 - [The amendments and tokens of another plant are used](another-plants-files-are-used.md)
 - [The audit log's alarm outlasted the full disk](audit-alarm-outlasts-cause.md)
 - [The audit held `pause` and `reboot` to the deadline, and drew no `rack`](audit-mistook-kinds-of-fault.md)
@@ -273,7 +267,9 @@
 - [OPC UA writes take a gigabyte in a host with many exposed tags](exposed-list-is-built-for-each-call.md)
 - [A host that cannot take one seat follows no amendment](failed-amendment-leaves-a-stream-stale.md)
 - [With a fault routine, other subscripts fault than without](fault-routine-guesses-subscripts.md)
+- [In a plant's first run, a panel's older start undoes another client's stop](first-run-lets-a-panels-start-undo-a-stop.md)
 - [A force of one bit took a subrange out of its range](force-leaves-subrange.md)
+- [A forced Stop button drops the other stops of its command](forced-button-drops-other-stops.md)
 - [A forced output that VAR_CONFIG wires read as the program's value](forced-wired-output-reads-wrong.md)
 - [A former MQTT node undid the next node's stop](former-mqtt-node-undoes-a-stop.md)
 - [The death of OPC UA's host makes a slow controller's tags Bad](hosts-death-makes-slow-opcua-tags-bad.md)
@@ -281,6 +277,7 @@
 - [A panel's write after a second of silence was refused](idle-panel-write-is-refused.md)
 - [A client with no token could crowd others out, and large writes kept a host's memory](kb37-flood-and-large-writes.md)
 - [A retry after 480 other changes counted twice](kb5-late-retry-counts-twice.md)
+- [One large MQTT command leaves no room for a stop](large-command-leaves-no-room-for-a-stop.md)
 - [A large tag stayed `bad_tag` once there was room](large-tag-stays-bad.md)
 - [A `latch` input replayed old levels after a halt](latch-replays-edges-after-halt.md)
 - [A late repeat of a stop stops the controller again](late-repeat-of-a-stop.md)
@@ -293,6 +290,7 @@
 - [An MQTT command of 40000 wrote -25536](mqtt-large-number-turns-negative.md)
 - [An MQTT pulse is lost while the program waits for a coupler](mqtt-pulse-is-lost-in-a-wait.md)
 - [A pulse over MQTT stayed on](mqtt-pulse-is-made-by-half.md)
+- [An MQTT pulse to a stop value undoes another client's stop](mqtt-pulse-of-a-switch-undoes-a-stop.md)
 - [An MQTT pulse outlives a shutdown of the plant](mqtt-pulse-outlives-a-shutdown.md)
 - [MQTT pulses in a row merged for a slow task](mqtt-pulses-in-a-row-merge.md)
 - [An MQTT stop of a TIME is not taken for a stop](mqtt-stop-of-a-time-is-no-stop.md)
@@ -333,6 +331,7 @@
 - [A small delay of an OPC UA request excused a long one](opcua-small-delay-excuses-a-long-one.md)
 - [An OPC UA session's stop waits behind its earlier press](opcua-stop-waits-behind-a-press.md)
 - [OPC UA tags stayed Bad after one slow line](opcua-tags-stay-bad.md)
+- [`vplc-opcua` takes the release of a button for a stop](opcua-takes-a-release-for-a-stop.md)
 - [A frozen OPC UA instance made a write after its timeout](opcua-write-outlives-a-freeze.md)
 - [Subscriptions with no session locked other OPC UA clients out](orphaned-subscriptions-lock-others-out.md)
 - [A Stop press is confirmed but never made, after a handover to a host of 0.8.0](owed-stop-is-lost-in-a-handover-to-0.8.0.md)
@@ -346,6 +345,7 @@
 - [A panel that connects anew for each write of its cycle refuses others' starts](panel-that-reconnects-refuses-all-starts.md)
 - [A panel's cyclic write starved queued writes](panel-write-starves-queued-writes.md)
 - [A panel's late write undoes a later write of another client](panels-late-write-undoes-another-protocols.md)
+- [A panel's own stop hides another client's in the same scan](panels-stop-hides-another-clients.md)
 - [Panels that write only their own values get exception 6](panels-with-own-values-are-refused.md)
 - [With the listed ports, every host took the panels' address](ports-lack-vrrp.md)
 - [A press or a force is made after its client has given it up](press-or-force-is-made-after-its-client-gave-up.md)
@@ -362,6 +362,7 @@
 - [A repeat with the tag in another letter case counted twice](repeat-in-other-letter-case.md)
 - [A repeat counted twice in the scan that pushed its id out of the ring](repeat-in-the-scan-that-forgets-it.md)
 - [A repeat was answered with an anchor that was later than its first attempt](repeat-is-given-a-later-anchor.md)
+- [On two networks, reads of a slow controller crowded each other out](repeated-reads-crowd-each-other-out.md)
 - [The repeat of a resume lacked `not_lost`](repeated-resume-lacks-flag.md)
 - [A replaced edge node's write undid a later command](replaced-node-write-undoes-later-command.md)
 - [A restarted host served an undeployed `\[\[expose\]\]`](restarted-host-serves-undeployed-map.md)
@@ -375,7 +376,10 @@
 - [Writes to slow controllers kept out an MQTT stop](slow-controllers-fill-the-share.md)
 - [A reader's slow subscriptions held up a stop](slow-lists-hold-up-a-stop.md)
 - [A slow task missed MQTT pulses](slow-task-misses-mqtt-pulse.md)
+- [A speed of -0.0 is no stop, nor is a word's negative stop value for OPC UA](some-stop-values-are-not-recognised.md)
+- [A start that has waited in a stalled MQTT node or `vplc-opcua` undoes a later stop](stall-makes-a-start-seem-new.md)
 - [A stop drops the setpoints that wait ahead of it](stop-drops-the-setpoints-ahead-of-it.md)
+- [The stop of a bit is refused if its word has a stop value too](stop-of-a-bit-is-a-start-of-its-word.md)
 - [A Stop press is refused, or expires behind an earlier one](stop-press-is-refused-or-expires.md)
 - [On a busy CPU a stop waits behind other clients' handshakes](stop-waits-behind-other-clients.md)
 - [Streams end a limited host](streams-end-a-limited-host.md)
@@ -444,6 +448,7 @@
 - [A test waited for a full etcd to be healthy](etcd-test-waits-for-health.md)
 - [A deploy exited with a bare refusal, though it was recorded](failed-deploy-hides-its-record.md)
 - [A deploy that had failed took effect later, with no word of that](failed-deploy-takes-effect-later.md)
+- [A failed sync hides that a deploy is recorded](failed-sync-hides-a-recorded-deploy.md)
 - [A stopped deploy that lowered the number of seats let an old run start unasked](fewer-seats-start-old-run.md)
 - [A field gains two threads for each deploy that adds a controller](field-gains-threads.md)
 - [A field ignored revisions that were numbered afresh](field-ignores-renumbered-revisions.md)
@@ -460,6 +465,7 @@
 - [A deploy that makes a program larger ends every host that is short of memory](growing-deploy-ends-every-host.md)
 - [Each deploy that adds variables leaves two images behind](growing-deploys-keep-two-images.md)
 - [A controller that was healed gets no seat on an added host or witness](healed-controller-gains-no-seat.md)
+- [A deploy failed if healing moved a primary meanwhile](healing-fails-a-deploy.md)
 - [A hidden flag does not share its variable's retention](hidden-flag-lacks-its-variables-retention.md)
 - [A deploy to a stopped plant left no event](history-omits-stopped-deploy.md)
 - [A deploy fails if a stop or the hosts record a revision meanwhile](hosts-overtake-a-deploy.md)
@@ -472,6 +478,7 @@
 - [KB34: whoever could write to a `revisions` folder chose the programs](kb34-revisions-folder-is-unsigned.md)
 - [A deploy could succeed with the old program alive](kb9-deploy-succeeds-with-old-program-alive.md)
 - [After a hold, `--keep-revisions 2` deleted what a rollback needs](keeping-two-revisions-breaks-the-rollback.md)
+- [A kept Stop press lands on another button after a deploy](kept-stop-presses-another-button.md)
 - [Two stopped deploys left a controller's last disk unmarked](last-disk-after-two-stopped-deploys.md)
 - [With its last disk lost and no etcd, a controller began afresh unasked](last-disk-without-etcd.md)
 - [A host that missed the last deploy refuses the right files](late-host-refuses-the-right-files.md)
@@ -532,11 +539,13 @@
 - [Long after lost revisions, a host started nothing while etcd was down](old-number-keeps-a-host-idle.md)
 - [A revision that was put back ran again](old-revision-is-put-back.md)
 - [An older copy can undo a first revision](older-copy-undoes-a-first-revision.md)
+- [One program can keep a whole host from starting](one-program-keeps-a-host-off.md)
 - [An OPC UA write can pass after a deploy has forbidden it](opcua-write-after-writable-is-gone.md)
 - [A machine with an old description said that the whole plant was well](outdated-desk-overlooks-a-controller.md)
 - [A host gave up a controller's only seat on the word of an outdated peer](outdated-peer-costs-a-seat.md)
 - [A primary that has missed a deploy mistakes what is a press](outdated-primary-mistakes-a-press.md)
 - [The program view keeps its mark and names through a deploy](page-mark-after-a-deploy.md)
+- [Members of etcd that are set up apart make no cluster](parted-members-draw-own-ids.md)
 - [Permits went by the count of skipped revisions](permits-go-by-revision-numbers.md)
 - [With etcd down, a command or a field went by another plant's revision](plants-share-a-cached-revision.md)
 - [A revision that prepares a deploy starts the old program under its new meaning](preparatory-revision-approves-a-meaning.md)
@@ -567,6 +576,7 @@
 - [A host did not restart once a controller and its program had left the files](removed-program-keeps-host-down.md)
 - [A removed coupler with the same settings made deploys need a stop](removed-twin-blocks-a-deploy.md)
 - [After a rename, a pull and a deploy undo a fix or leave an edit behind](rename-and-pull-undo-a-fix.md)
+- [A deploy that renames a Stop button drops its kept press](renamed-button-drops-a-kept-stop.md)
 - [A renamed plant ran its old program](renamed-plant-keeps-its-old-program.md)
 - [A repeated `--rollback --undo` reversed itself](repeated-undo-flips-back.md)
 - [A new `after_power_loss = "restart"` started a lost machine after lost revisions](restart-after-lost-revisions.md)
@@ -597,6 +607,7 @@
 - [An axis that a deploy moves lets its old drive coast](rewired-axis-lets-its-drive-coast.md)
 - [A rewired controller kept a name's old address](rewired-map-keeps-an-old-address.md)
 - [A rollback after an interrupted deploy undid the deploy before it](rollback-after-an-interrupted-deploy.md)
+- [A rollback does nothing after a deploy that met healing](rollback-after-healing-does-nothing.md)
 - [After a rollback, a new variable starts with a dropped one's value](rollback-forgets-dropped-variables.md)
 - [After a recovery, a rollback undoes two deploys and names one](rollback-goes-to-a-namesake.md)
 - [A rollback runs an earlier release's program under a new meaning, with no word](rollback-hides-a-new-meaning.md)
@@ -624,6 +635,7 @@
 - [A stopped controller made its hosts think that they lacked a revision](stop-passes-for-a-revision.md)
 - [A stop that waits for the program does not outlast a deploy or a restart](stop-press-does-not-outlast-a-deploy.md)
 - [The old program runs after a deploy with `--stopped`, if etcd is down at the start](stopped-deploy-and-late-etcd.md)
+- [A change of program with no run drops a kept Stop press](stopped-deploy-drops-a-kept-stop.md)
 - [A stopped deploy took the stand-ins from a healed controller](stopped-deploy-drops-stand-ins.md)
 - [`--stopped` gives a lost controller an unattended restart](stopped-deploy-restarts-a-lost-machine.md)
 - [A deploy advises a stop of the plant, and is refused again after it](stopped-plant-is-told-to-stop.md)
@@ -659,8 +671,10 @@
 - [A device is read before its `setup`](device-is-read-before-its-setup.md)
 - [A device that tripped during a shutdown is not locked at the next start](device-left-on-is-not-locked.md)
 - [A line with stock devices is `protected` before its restarted tie-breaker can vote](device-line-is-protected-before-its-tie-breaker-votes.md)
+- [A device that is switched on makes its controller `degraded` for 2 s](device-that-comes-up-costs-protection.md)
 - [Stock devices kept the watchdog from before a deploy](devices-keep-an-old-watchdog.md)
 - [A field that was told to let go misses the rollback](dismissed-field-misses-rollback.md)
+- [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
 - [A reset that had failed was carried out later](failed-reset-carried-out-later.md)
 - [A failed request in a drain locks nothing](failure-in-a-drain-locks-nothing.md)
 - [A field never gets multicast again on a card that has come back](field-does-not-rejoin-multicast.md)
@@ -685,9 +699,12 @@
 - [If pings were blocked, late inputs counted as fresh](late-inputs-count-as-fresh-without-ping.md)
 - [A late or repeated reset releases a later lock of a device](late-reset-releases-a-device.md)
 - [A thread for devices that is always a little late hands its controllers over](late-thread-counts-as-stalled.md)
+- [A thread for devices that is always a little late hands its controllers over](late-thread-hands-its-controllers-over.md)
 - [A device that its field had left got no `setup` and no `safe`](left-device-is-neglected.md)
 - [A leftover learner left a cleanly stopped controller `lost`](leftover-learner-hides-clean-stop.md)
 - [A locked machine started when it returned to an earlier field](lock-is-lost-on-return-to-a-field.md)
+- [A change of primary trips a device with a long `setup`](long-setup-trips-a-device.md)
+- [A lossy cable at the devices moves the controller again and again](lossy-devices-move-the-controller.md)
 - [A lost Forward_Open keeps a line waiting for 5 s](lost-forward-open-costs-seconds.md)
 - [A connection whose grant was lost passed for the old one](lost-grant-passes-for-the-old-connection.md)
 - [One lost SYN in a drain trips a device](lost-handshake-trips-a-gateway.md)
@@ -702,6 +719,7 @@
 - [A device that moves away from its hosts gets two writers](moved-device-gets-two-controllers.md)
 - [A second scanner hid that an adapter's connection had ended](multicast-hides-a-dead-connection.md)
 - [A storm on one network delayed scans on the other](multicast-storm-delays-the-other-network.md)
+- [A primary that cannot send to its PROFINET stations, but still hears them, trips them](mute-primary-trips-its-stations.md)
 - [Checks of word order, overlap and wiring missed variables](n39-checks-miss-located-variables.md)
 - [A field with another map gave each device another's outputs](n51-field-on-another-map-crosses-outputs.md)
 - [A locked `stay_safe` machine started with no reset](n52-stay-safe-starts-without-reset.md)
@@ -722,6 +740,8 @@
 - [With one host of two down, a field's restart lost the controller](n83-field-restart-beside-dead-host.md)
 - [A rolling restart lost a multicast adapter's pulses](new-standby-does-not-hear-the-group.md)
 - [A deploy that gets no thread for its devices ends every host](no-thread-for-devices-ends-hosts.md)
+- [While one device is off, each drain shows the controller as degraded](off-device-makes-drains-degraded.md)
+- [The deploy of 0.8.0 takes a newer field for an older one](old-deploy-takes-a-new-field-for-an-older.md)
 - [An old output waits in the host's own queue, behind the filter](old-output-waits-in-the-hosts-queue.md)
 - [A field without etcd goes on writing to a device that has moved](outdated-field-fights-for-device.md)
 - [Outputs ignore the port that an adapter names](outputs-ignore-the-adapters-port.md)
@@ -730,6 +750,7 @@
 - [A stock device is missing from the table of couplers](page-leaves-out-stock-devices.md)
 - [A deploy that passed a device between controllers exited with 1](passed-device-times-deploy-out.md)
 - [A `stay_safe` machine started when its field came back](permit-outlives-a-start.md)
+- [The primary's pings use up all that a station answers](primarys-pings-crowd-out-the-standbys.md)
 - [A program runs on zeros in place of a new device's inputs](program-runs-without-a-new-device.md)
 - [Protected two periods early](protected-two-periods-early.md)
 - [A station behind a queue served on old inputs](queued-station-serves-on-old-inputs.md)
@@ -745,8 +766,10 @@
 - [Devices that are given by name get each other's outputs](renumbered-devices-swap-outputs.md)
 - [A name that gets another address leaves the old device on](repointed-name-leaves-a-device-on.md)
 - [On loopback, the rest of a batch left after its deadline](rest-of-a-batch-leaves-late.md)
+- [A restarted host tries a removed device for good](restarted-host-tries-a-removed-device-for-good.md)
 - [Adapters stop for good when the routing rules go](routing-rules-are-not-renewed.md)
 - [An output stayed on behind a dead neighbour](safe-waits-for-dead-neighbour.md)
+- [An adapter whose connections keep ending is opened again at once](short-connections-are-reopened-at-once.md)
 - [A stock device's `latch` loses the pulses of a short wait](short-wait-drops-a-devices-pulse.md)
 - [A shutdown of one host after the other leaves devices on](shutdown-in-turn-leaves-devices-on.md)
 - [A shutdown gives `safe` only 1.15 periods](shutdown-leaves-slow-devices-on.md)
@@ -759,16 +782,21 @@
 - [A device that splits its answers never comes into service on Linux 6.1](split-answers-wait-for-an-ack.md)
 - [A field that had missed a rollback switched off the right field's couplers](stale-new-field-dismisses-old-one.md)
 - [An old notice switched off a coupler that had come back](stale-notice-switches-off-coupler.md)
+- [Stalls of device threads in turn trip the devices](stalls-in-turn-trip-devices.md)
 - [`protected`, though the standby gets no inputs from an adapter](standby-without-adapter-inputs.md)
 - [A standby's or tie-breaker's death lost latched pulses](standbys-death-loses-pulses.md)
 - [A `stay_safe` coupler needs no reset after a clean restart of a running plant](stay-safe-after-a-clean-restart.md)
 - [A `stay_safe` machine started when its device came back](stay-safe-released-without-proof.md)
 - [A `stay_safe` machine started by itself after a one-way cut](stay-safe-starts-after-one-way-cut.md)
+- [A stop calls the outputs safe while a removed device is still on](stop-calls-a-removed-device-safe.md)
 - [A field that was stopped in order drops a motor that has moved](stopped-field-drops-a-moved-motor.md)
 - [A primary whose card sends nothing keeps its devices for good](stuck-card-keeps-the-devices.md)
 - [A successor does not trip an adapter whose inputs are idle](successor-ignores-idle-inputs.md)
 - [A takeover soon after a shorter period froze the devices](takeover-waits-for-an-ended-lease.md)
 - [A race of test connections moves controllers with no fault](test-connections-race.md)
+- [The tests of the way need up to eight connections](tests-need-eight-connections.md)
+- [The hosts' own tests of the way trip Modbus devices](tests-of-the-way-trip-modbus-devices.md)
+- [A controller stays on two hosts that hear no inputs, though the third would](two-deaf-hosts-keep-a-controller.md)
 - [Two fields fight for a device without end](two-fields-fight-without-end.md)
 - [Units that died together tripped a healthy neighbour](units-that-die-together-trip-a-neighbour.md)
 
@@ -787,6 +815,7 @@
 - [A late answer cleared the bit that says that outputs are safe](n88-safe-bit-clears.md)
 - [An overloaded drill passed for a violation](overload-passes-for-a-violation.md)
 - [A recording could not be checked without its description](recording-alone-is-not-checked.md)
+- [The rehearsal of an upgrade on Ethernet checks no scan](rehearsal-on-ethernet-checks-no-scan.md)
 - [A replay refused a sound recording after a change of period](replay-after-a-change-of-period.md)
 - [RETAIN on a VAR_EXTERNAL was ignored](retain-on-an-external.md)
 - [The survey passes a project that a run refuses](survey-passes-an-unused-librarys-type.md)
@@ -819,6 +848,7 @@
 - [The slave of a slave stops before a limit that it would keep](chained-slave-stops-before-its-limit.md)
 - [A closed seat blocks an unattended restart](closed-seat-blocks-restart.md)
 - [CODESYS's RTC never starts](codesyss-rtc-never-starts.md)
+- [A condition misorders wide strings](condition-misorders-wide-strings.md)
 - [A carry converts a value that should keep its bits](conversion-of-an-unchanged-value.md)
 - [Conversions of text differed](conversions-of-text-differed.md)
 - [A deploy left a method's `VAR_IN_OUT` NULL, with no consent](deploy-empties-a-methods-in-out.md)
@@ -951,6 +981,7 @@
 - [A link's receiver stays on a host that is deaf to full packets](small-mtu-halts-a-receiver.md)
 - [A takeover resends a whole table, and its receivers halt](takeover-resends-a-large-link.md)
 - [Takeover resends whole links](takeover-resends-whole-links.md)
+- [Undoing half a run also undid writes, forces and what a link had sent](undoing-a-run-undoes-more.md)
 - [A machine ran on a new interlock whose sender was lost](unheard-link-halts-nothing.md)
 - [Adding or removing one vital link needs its receiver stopped](vital-link-needs-a-stop.md)
 - [A wired output member hid values of the variables within it](wired-output-hides-its-variables.md)
@@ -989,6 +1020,7 @@
 - [A fault reached the disks up to 0.6 s late](fault-is-saved-late.md)
 - [The resume of a fault sets `LOST_SCANS()` to 0](fault-resume-forgets-lost-scans.md)
 - [A first start beside a slow disk can end as lost](first-start-beside-a-slow-disk.md)
+- [A force that no disk has is confirmed](force-on-no-disk-is-confirmed.md)
 - [A retained button that was forced stays on after a restart](forced-button-stays-on-after-a-restart.md)
 - [A forced resume succeeded, and the program never ran](forced-resume-beside-a-doubted-log.md)
 - [A force is gone after a shutdown or a new run, and the machine runs](forces-vanish-at-a-start.md)
@@ -1043,6 +1075,7 @@
 - [A room that had been down restarted from its old values](one-room-restarts-from-old-values.md)
 - [One slow or hung disk of three blocks every write and stop](one-slow-disk-blocks-writes.md)
 - [The question before a resume hid what is reset](page-resume-question.md)
+- [A part of a removed controller's file keeps the last room of a disk](part-of-a-file-fills-the-disk.md)
 - [A program's folder took in vplc's own files](program-folder-takes-in-copies.md)
 - [A pull drops a new file if the other side has renamed its folder](pull-drops-a-new-file-of-a-renamed-folder.md)
 - [A change of period hides the replacement of one host of two](rebuild-hides-replacement.md)
@@ -1050,6 +1083,7 @@
 - [Removing a silent host can leave a confirmed write on one disk](removed-host-leaves-one-disk.md)
 - [A cut during a host's replacement makes two majorities](replacement-makes-two-majorities.md)
 - [MC_Reset is done with no power](reset-is-done-with-no-power.md)
+- [A restart drops a kept Stop press whose button is gone](restart-drops-a-stop-whose-button-is-gone.md)
 - [An unattended restart misses a stop that only the last host had](restart-misses-the-last-hosts-stop.md)
 - [A restore that is on one disk only does not say so](restore-on-one-disk-is-silent.md)
 - [Amid an upgrade, a resume waited for a host that was up](resume-amid-upgrade.md)
@@ -1065,11 +1099,13 @@
 - [After two moves, new hosts stand in for the only disk](second-move-lets-new-hosts-stand-in.md)
 - [A second shutdown keeps a whole plant stopped](second-shutdown-keeps-the-plant-stopped.md)
 - [A shorter period hid a stale disk from a resume](shorter-period-hides-a-stale-disk.md)
+- [A shutdown is silent about two failed disks of three](shutdown-is-silent-about-failed-disks.md)
 - [A faulted controller with a long period could not be resumed over HTTP](slow-controller-cannot-be-resumed.md)
 - [A power cut loses two seconds, with no alarm before it](sluggish-disk-raises-no-alarm.md)
 - [A start drops a stored value that has lost its `RETAIN`](start-drops-what-lost-its-retain.md)
 - [Beside a standby whose disk is full, a stop has no outcome](stop-beside-a-full-disk.md)
 - [A stop that one disk has is undone by its rollback](stop-on-one-disk.md)
+- [`vplc check` takes a `stop_value` that the variable cannot hold](stop-value-that-cannot-be-held.md)
 - [Removing a standby's host from a stopped plant left a write on one disk, unmarked](stopped-removal-leaves-one-disk.md)
 - [The survivor of two hosts confirms writes on one disk](survivor-confirms-on-one-disk.md)
 - [A start on a full disk cast doubt on the next, and a drill wiped the tally](tally-doubts-a-sound-log.md)
@@ -1125,6 +1161,7 @@
 - [The status said `protected` of an empty standby](n84-protected-by-empty-standby.md)
 - [One stop of a lost controller is six events](one-hold-is-six-events.md)
 - [The page advises draining every healthy host](page-advises-draining-sound-hosts.md)
+- [The page calls the outputs of a starting controller safe](page-calls-a-starting-controller-safe.md)
 - [The page says both that a machine may be moving and that its outputs are safe](page-calls-unknown-outputs-safe.md)
 - [The page's buttons acted late through a frozen host](page-change-waits-in-frozen-host.md)
 - [A demo of the example line has empty pictures](page-demo-without-pictures.md)
@@ -1153,13 +1190,17 @@
 - [A saved capture came back short with no warning](short-capture-gives-no-warning.md)
 - [A host that is slow to exit is started again after a shutdown](shutdown-is-undone-by-a-slow-exit.md)
 - [A silent name server held up the status and a stop](silent-name-server-holds-up-status.md)
+- [A station that needs over 10 s to get ready never connects](slow-station-never-connects.md)
 - [Slow task misses the trip bit](slow-task-misses-the-trip-bit.md)
 - [If one of two networks drops full packets, commands never change over](small-mtu-blinds-commands.md)
 - [One stale moment froze the time stamps](stale-moment-freezes-times.md)
 - [A Start is made after a later confirmed Stop](start-is-made-after-a-later-stop.md)
+- [The status has no alarm for a device that dead hosts have left on](starting-controller-hides-a-device-left-on.md)
 - [The status called a running controller `starting`](starting-while-it-runs.md)
+- [A station gets another's connection and parameters](station-gets-anothers-parameters.md)
 - [A status can lag behind the outputs, or run ahead of them](status-lags-or-leads.md)
 - [The status shows the period of the local file](status-shows-the-files-period.md)
+- [A lost answer and a takeover end a station's alarms](takeover-ends-a-stations-alarms.md)
 - [After a clock was ahead, the page showed no trips](trips-hidden-after-a-fast-clock.md)
 - [What changed takes 800 mb](what-changed-takes-800-mb.md)
 
@@ -1174,6 +1215,8 @@
 - [A drain hung while one line's couplers were off](drain-hangs-while-couplers-are-off.md)
 - [With all couplers off, the drain of a standby's host never ended](drain-never-ends-with-couplers-off.md)
 - [A drained host becomes a standby at the next takeover](drained-host-takes-a-copy.md)
+- [A host's earlier trip hides the trip of its next takeover](earlier-trip-hides-a-later-one.md)
+- [Controllers with no standby waited many seconds for one](first-standby-waits-for-turns.md)
 - [A further input reads 0 after an online change](further-input-reads-zero.md)
 - [Healing can stall if a host dies while a seat goes back](healing-stalls-while-a-seat-goes-back.md)
 - [A controller was `lost` while its heir was about to take over](heir-passes-for-lost.md)
@@ -1190,6 +1233,7 @@
 - [A line runs on while its only standby could not take over](line-runs-on-with-a-cut-off-standby.md)
 - [The status shows a coupler's lock only while the program runs](lock-is-hidden-while-stopped.md)
 - [A watchdog of over 65,535 periods was cut short](long-watchdog-cut-short.md)
+- [A lossy path to the couplers moves lines away and back without end](lossy-path-moves-lines-without-end.md)
 - [Lost records put the repeats of frames past the watchdog](lost-records-put-repeats-off.md)
 - [A moved input keeps the old sensor's value](moved-input-keeps-its-value.md)
 - [An MQTT pulse stayed on if the standby died amid it](mqtt-pulse-stays-on-without-a-standby.md)
@@ -1204,6 +1248,7 @@
 - [One long scan was thrown away again and again](n86-long-scan-never-lands.md)
 - [Small reads of a large program caused takeovers](n87-small-read-copies-image.md)
 - [A wired input stayed good while its coupler was dead](n93-wired-input-stays-good.md)
+- [With all couplers off, a primary took no witness though another rack answered](no-witness-though-another-rack-answers.md)
 - [A notice switched off the wrong coupler](notice-switches-off-wrong-coupler.md)
 - [After a port had been down, a takeover took old frames for new](old-frames-wait-behind-an-error.md)
 - [A server from before a rebuild took couplers, and served an old Modbus map](old-server-after-a-rebuild.md)
@@ -1231,9 +1276,11 @@
 - [A standby that returned invented a met condition](returning-standby-meets-condition.md)
 - [A run outlives the rebuild of its controller](run-outlives-its-rebuild.md)
 - [A short silence was counted as a trip](short-silence-counted-as-a-trip.md)
+- [A stall of under 0.1 s in the MQTT node or `vplc-opcua` lets a start undo a later stop](short-stall-makes-a-start-seem-new.md)
 - [A short wait for a standby is recorded as a trip](short-wait-is-recorded-as-a-trip.md)
 - [Silent couplers block moves](silent-couplers-block-moves.md)
 - [The input of a silent coupler is shown as good](silent-input-is-held.md)
+- [A simulated switch died after the storm had ended](simulated-switch-dies-after-the-storm.md)
 - [`vplc simulate` crashed on one seed](simulator-crashes-on-a-posted-call.md)
 - [Slow card paces both networks](slow-card-paces-both-networks.md)
 - [A standby that is deaf to full packets is never passed over](small-mtu-keeps-a-controller-degraded.md)
