@@ -1047,10 +1047,18 @@ The Modbus devices of the process tests now state an `own_watchdog`, since a dep
 | Change | Verdict |
 |---|---|
 | The tests of kept stops, rollbacks after healing, failed syncs, wide strings and the upgrade | As strict. They only add cases |
-| `test_a_stop_outlasts_a_new_name_while_the_hosts_are_off` | As strict, by its author alone. The start is now refused, and the stop must still be taken once the button has its old name again |
+| `test_a_stop_outlasts_a_new_name_while_the_hosts_are_off` | As strict. The start is now refused, and the stop must still be taken once the button has its old name again |
 ### The order of starts and stops
 
 | Change | Verdict |
 |---|---|
 | `OwnStops.*` demand a mark, and no longer a date | As strict. Each case has its counterpart |
 | `opcua/test/write.js` lost its test of `other_stop` | As strict. That field is gone, and the next test demands the date of arrival in both of its cases |
+
+### Polling panels, first standbys and renamed buttons
+
+| Change | Verdict |
+|---|---|
+| In `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStop...`, the connection whose start must be made polls | Weaker: it no longer demands a silent connection's start after a change of primary. But a refilled host cannot date earlier stops, so that refusal is right, and [the manual](../docs/scada.md#the-modbus-server) tells of it. On real hosts an idle panel was refused 1 s and 11 s after a return, and its repeat on a new connection was made. The connection that must be refused now polls too, so that only the missed stop can refuse it |
+| `WideNetwork.AFirstStandbyComesInUnderTwoSeconds` | Weaker, by a further reader too: 1.6 s for 0.7 s, with the same plant and measure. It follows a real step back from 0.8.0's 0.3 s, [whose cost is recorded](bugs/first-standby-waits-for-turns.md). The old limit cannot come back without trips on a narrow network |
+| `test_a_stop_outlasts_a_new_name_while_the_hosts_are_off` | As strict, by a second reader. It was an expected failure. It now demands the alarm, a refused start, and that the stop is taken with no further press of Start. A second test covers consent |

@@ -250,12 +250,18 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
 std::optional<std::uint32_t> CarryPlan::follow_bit(std::uint32_t bit) const {
   std::optional<std::uint32_t> as_bool;
   std::optional<std::uint32_t> in_byte;
+  // A BOOL that had this bit is gone, and whatever has the bit now is another variable.
+  bool is_left = false;
   for (const Step& step : steps_) {
     std::uint64_t span = step.from.size;
     for (const Repeat& each : step.repeats) span += std::uint64_t{each.count} * each.old_stride;
     const bool takes_it = step.moved_bit ? step.moved_bit->first == bit % 8
                                          : !step.conversion && (step.mask & bit_mask(bit % 8)) != 0;
     if (!takes_it || bit / 8 - step.from.offset >= span) continue;
+    if (step.to.size == 0) {
+      is_left = true;
+      continue;
+    }
     const std::uint32_t place = step.moved_bit ? step.moved_bit->second : bit % 8;
     auto& found = step.moved_bit || step.mask != UINT8_MAX ? as_bool : in_byte;
     for_each_element(step.repeats, step.from, step.to, [&](Region from, Region to) {
@@ -263,7 +269,7 @@ std::optional<std::uint32_t> CarryPlan::follow_bit(std::uint32_t bit) const {
       if (within < from.size) found = 8 * (to.offset + within) + place;
     });
   }
-  if (as_bool || !in_byte) return as_bool;
+  if (as_bool || is_left || !in_byte) return as_bool;
   // Another BOOL may have moved to that bit of the wider variable.
   bool is_taken = false;
   for (const Step& step : steps_) {

@@ -140,6 +140,35 @@ TEST(AdapterPaths, AHostWhoseAdapterFallsSilentSoonAfterItsReturnIsNotTriedAgain
   EXPECT_EQ(moves_during(line, 10s), 0);
 }
 
+TEST(AdapterPaths, AHostThatHeardItForLongAfterAnEarlySilenceIsTriedAgain) {
+  Line line = line_of_adapters(1, kMovingAddress);
+  const auto moves_to = [&](std::uint32_t host) {
+    return line.world.run_until([&] { return line.world.primary(0) == host; }, 20s);
+  };
+  const auto leaves_and_returns = [&] {
+    line.device(kMotor).unheard_by = bit(0);
+    ASSERT_TRUE(moves_to(1));
+    line.world.run_for(1s);
+    line.device(kMotor).unheard_by = 0;
+    ASSERT_TRUE(moves_to(0));
+  };
+  ASSERT_TRUE(moves_to(0));
+  line.world.run_for(6 * kPeriod);
+  ASSERT_NO_FATAL_FAILURE(leaves_and_returns());
+
+  // The adapter is silent for a moment, while no other host reaches it.
+  line.device(kMotor).cut_from = bit(1) | bit(2);
+  line.world.run_for(6 * kPeriod);
+  line.device(kMotor).unheard_by = bit(0);
+  line.world.run_for(3 * kPeriod);
+  line.device(kMotor).unheard_by = 0;
+  line.world.run_for(2s);
+  line.device(kMotor).cut_from = 0;
+  ASSERT_EQ(line.world.primary(0), 0U);
+  ASSERT_EQ(moves_during(line, 20s), 0);
+  leaves_and_returns();
+}
+
 TEST(AdapterPaths, ASuccessorThatGoesDeafHandsBackBeforeAnyTrips) {
   for (std::uint32_t seed = 1; seed <= 8; ++seed) {
     Line line = line_of_adapters(seed, kMovingAddress);

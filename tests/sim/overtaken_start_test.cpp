@@ -140,7 +140,7 @@ TEST(OvertakenStart, OfAPanelIsOneWhoseConnectionMissedAStopOfItsAddressAndNoSto
     SCOPED_TRACE(seed);
     Scenario plant({.standbys = 2, .period = 20ms, .clients = 0}, seed);
     plant.world.excuse_deadlines();
-    const Connection held{plant};
+    const Connection held{.plant = plant, .is_polling = true};
     const Connection used{.plant = plant, .is_polling = true};
     const Connection neighbour{plant, 2};
     EXPECT_TRUE(used.send(kStop));

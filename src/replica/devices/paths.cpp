@@ -418,6 +418,7 @@ void DevicePaths::weigh_try(const CouplerSet& deaf_to) {
     const Duration watchdog = orders_.devices[device].orders.watchdog;
     if (silent_since - 2 * watchdog - kHeardAfter > term_began_) {
       absence_ = {};
+      has_failed_its_try_ = false;
     } else if (silent_since - watchdog / 4 > term_began_ && absence_ > Duration()) {
       has_failed_its_try_ = true;
     }

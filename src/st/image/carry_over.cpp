@@ -316,6 +316,16 @@ class Carrier {
     }
     member(from, {from, 0}, to, {from, 0}, "");
     is_passed_over_ = false;
+    if (carry_ == Carry::everything && from.contains("bit") &&
+        (to == nullptr || !to->contains("bit")))
+      note_left_bit(from);
+  }
+
+  /// Its bit goes nowhere, even if a wider variable that holds the bit is carried.
+  void note_left_bit(const json& variable) {
+    const Item item{entry_of(variable, old_types_).type, variable.at("offset")};
+    plan.convert(read(item), {}, [](ByteView, ByteSpan) { return true; });
+    plan.note_moved_bit(variable.value("bit", 0U) % 8, 0);
   }
 
   void note_carried(const Item& from, const Item& to, std::uint8_t mask = 0xff, int turn = 0) {

@@ -196,6 +196,24 @@ class PressesTest(OrderCase):
         refused = self.run_vplc("deploy", self.plant, statuses=(1,))
         self.assertIn("keeps a Stop press", refused.stderr)
 
+    def keep_a_stop_and_give_its_bit_to_a_new_start(self):
+        up = self.keep_a_stop_and_swap_the_buttons_bits()
+        source = self.folder / "line.st"
+        source.write_text(source.read_text().replace("Halt", "Off").replace("Start", "Go"))
+        self.rewrite_plant(self.plant.read_text().replace("line.Halt", "line.Off")
+                           .replace("line.Start", "line.Go"))
+        return up
+
+    def test_nor_to_a_new_button_at_that_bit(self):
+        self.keep_a_stop_and_give_its_bit_to_a_new_start()
+        refused = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("keeps a Stop press", refused.stderr)
+
+    def test_nor_to_one_that_came_while_the_hosts_were_off(self):
+        self.deploy_while_off(self.keep_a_stop_and_give_its_bit_to_a_new_start())
+        self.wait_for(lambda: "a Stop press" in self.try_vplc("status", self.plant).stdout,
+                      "the alarm")
+
     def test_a_deploy_that_renames_a_button_waits_until_its_stop_is_taken(self):
         self.keep_a_stop_and_move_its_button_to("Off")
         refused = self.run_vplc("deploy", self.plant, statuses=(1,))
