@@ -89,6 +89,6 @@ The gap at 10 ms was longer in two runs of three, which is not traced.
 | The same | `rubato` 1085 gave `wrong_time` | A false finding. The check of pace began at a frame that the network had held up for 97 ms |
 | d1bc850d | Lint | One finding of clang-tidy in a test |
 | d1bc850d, beside a load of 50 on 32 CPUs | `test_fault_tour` | A takeover with no fault fell into the cut of the filler's first cable. The successor got no connection there, and locked the `stay_safe` filler. Four runs on less busy CPUs passed. The takeover is not traced, and 344 more such cuts did not repeat it |
-| 5b01800d | `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStop...` | The test [relied on a bug](changed-tests.md#090) that this commit fixed |
+| 5b01800d | `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStopOfItsAddressAndNoStopIsRefused` | The test [relied on a bug](changed-tests.md#090) that this commit fixed |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. It now starts only one whose run began from a scan with forces.
