@@ -66,6 +66,26 @@ These are three alternated runs of `bench/stock_plant.py --duration 36s --kills 
 
 The gap at 10 ms was longer in two runs of three, which is not traced.
 
+## The earlier testers' scripts
+
+A model tester ran the scripts that had found bugs in 0.6.0 and 0.4.0 against b718aeec, on a busy machine. They are kept outside the repository. Unchanged, 379 of the 442 from 0.6.0 passed, and 210 of the 226 from 0.4.0. No failure was traced to a regression. Only set-ups were mended, and no verdict.
+
+| From 0.6.0 | From 0.4.0 | Why they failed | What was done |
+|--:|--:|---|---|
+| 30 | 0 | They were already listed as failing with 0.8.0 | Nothing |
+| 27 | 7 | A deploy refuses a Modbus device with outputs and no `own_watchdog` | Each library's function that describes a device adds `own_watchdog = "none"`. All then passed, but see below |
+| 1 | 0 | `u16_cycles_fall_after_forgotten_resumes` puts all disks back, which hosts now notice | Its last resume has `--force --start`. It passed |
+| 0 | 1 | In `repeated_force_says_forced_after_restart`, a controller that had forces now comes back stopped | It gives `vplc start` after the restart. It passed |
+| 0 | 1 | `rekey_after_hosts_only_keeps_coupler_keys` hangs with both builds if started in the background, where SIGINT is ignored | It passed under `env --default-signal=INT` |
+| 1 | 0 | `drain_trips_slow_device` failed in 2 runs of 5 with each build | It is [an open bug](bugs/drain-trips-a-slow-device.md) again |
+| 1 | 2 | `j74`, `kb15` and `kb17` show known issues, and failed with 0.8.0 too | Nothing |
+| 0 | 1 | `sparkplug_negative_without_datatype` wants a command that 0.8.0 refuses too, as the manual says | Nothing |
+| 0 | 4 | They need a deploy to be interrupted or refused, or to win a race, and are not set up with 0.8.0 either | Nothing, so they checked nothing |
+| 3 | 0 | They need the program of 0.5.0, which was not at hand | They were not run |
+
+Nine more scripts with devices and deploys had passed, which a refusal might have caused. They also pass with the mended libraries.
+**Once, at a high load, the deploy of `added_device_is_read_before_its_setup` failed after about 15 s.** Its message was not kept, and 57 more runs passed, so that is not traced.
+
 ## Checks that failed
 
 | Commit | Check | Cause |

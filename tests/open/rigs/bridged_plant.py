@@ -384,7 +384,7 @@ def link(source, target, keys=""):
 class Devices:
     """Mock Modbus devices at ports 5020 and up, with no watchdog of their own. `writes` has (time,
     port, sender, registers, unit). `inputs(port)` gives the input registers. They answer nothing
-    before `busy_until`, and nothing for `dead_units`.
+    before `busy_until`, and nothing for `dead_units`. Each request takes `delay`.
     """
 
     def __init__(self, plant, count=1, inputs=lambda port: [0]):
@@ -400,7 +400,7 @@ class Devices:
                 selectors.EVENT_READ,
                 (port, None, None),
             )
-        self.busy_until, self.dead_units = 0, set()
+        self.busy_until, self.dead_units, self.delay = 0, set(), 0
         threading.Thread(target=self.serve, daemon=True).start()
 
     def outputs(self, port=5020):
@@ -429,6 +429,7 @@ class Devices:
                         del unread[: len(frame)]
                         if frame[6] in self.dead_units:
                             continue
+                        time.sleep(self.delay)
                         function, size, answer = (
                             frame[7],
                             struct.unpack(">H", frame[10:12])[0],
