@@ -55,6 +55,17 @@ To settle it, we ran five rounds of 30 s and six kills on a quiet machine. The t
 The turns are not to blame for the gaps. Every gap of over 1.3 periods at 10 ms came with a lane that stalled for 4 to 20 ms. The medians are still 0.3 periods above 0.8.0's at both periods, and that is not traced.
 The turns do explain the takeovers, which were [regroups that the drill miscounted](bugs/late-regroup-counts-as-unprovoked.md), and the longer drills: [repairs are slow](bugs/repairs-are-slow-on-a-wide-network.md).
 
+## Twenty kills at full size
+
+These are three alternated runs of `vplc drill --duration 120s --kills 20`. No run had a machine stop or a wrong value.
+
+| Build | Gap at 2 ms | Gap at 10 ms | Trips | Overhead at 2 ms, in µs | Longest degraded, in ms | All standbys back, in s |
+|---|---|---|---|---|---|---|
+| 0.8.0 | 2.10, 1.96, 1.79 | 2.40, 1.39, 1.39 | 72, 0, 0 | 42.5, 41.4, 37.1 | 28, 11, 8 | 0.13, 0.13, 0.11 |
+| fb26a4e7 | 1.98, 1.74, 2.01 | 2.19, 1.33, 1.44 | 18, 0, 18 | 43.1, 41.1, 40.2 | 300, 301, 10 | 7.0, 6.1, 6.1 |
+
+The gaps and the overhead are alike. **Two periods held in one run of three, and in two with 0.8.0.** Each miss came with stalled lanes. [Standbys return far more slowly](bugs/repairs-are-slow-on-a-wide-network.md).
+
 ## What the tests of the way cost thousands of adapters
 
 These are three alternated runs of `bench/stock_plant.py --duration 36s --kills 7` on a quiet machine. None had a trip or a wrong output.
@@ -110,5 +121,19 @@ Nine more scripts with devices and deploys had passed, which a refusal might hav
 | d1bc850d | Lint | One finding of clang-tidy in a test |
 | d1bc850d, beside a load of 50 on 32 CPUs | `test_fault_tour` | A takeover with no fault fell into the cut of the filler's first cable. The successor got no connection there, and locked the `stay_safe` filler. Four runs on less busy CPUs passed. The takeover is not traced, and 344 more such cuts did not repeat it |
 | 5b01800d | `OvertakenStart.OfAPanelIsOneWhoseConnectionMissedAStopOfItsAddressAndNoStopIsRefused` | The test [relied on a bug](changed-tests.md#090) that this commit fixed |
+| c5e888e9 | Lint | A shortened name of a test in this page |
+| c5e888e9 | `test_cuts_in_turn_trip_nothing_and_take_few_connections` | [A standby's answer was late](bugs/standby-answers-with-an-old-look.md) |
+| c5e888e9 | `SlotTest.ASaveThatRacesTheWriterIsNeverStoredInPart`, with the sanitizers | The store again added the times of a ledger of filler bytes, now to look for kept stops |
 
 Second readers found the simulator's operator weaker than before: in plants with clients it starts any stopped controller, whether or not that had a force. It now starts only one whose run began from a scan with forces.
+
+## Leads that nobody has traced
+
+- At 15% loss, with records of several packets, a model tester counted 32 takeovers where 0.8.0 had 7. None tripped a line.
+- The script of overload 19, which is called fixed, failed in 2 of 5 runs on busy CPUs.
+- Under `on_standby_loss = "stop"` with one standby, a line once ran on through a cut of 2 s that followed a heal of 0.1 s.
+- One controller with one standby needed a resume after a death beside a host that lost half its packets on a narrow network.
+- SIGTERM took 4.5 s at 3% loss, where the manual says 4 s.
+- A device that answers only two pings a second may still leave a line `degraded` for 2 s.
+- Removing a controller forgets a removed device of it that is still on.
+- A controller that is added again while its `retained.removed-ID` is missing forgets that file for good.

@@ -2,7 +2,7 @@
 
 `scripts/index-bugs` writes this page, and takes each area from the entry's words. An open bug is in the [known issues](../../docs/known-issues.md). An assumed one has no fix, and is among [the manual's assumptions](../../docs/faults.md).
 
-## Open: 123
+## Open: 125
 
 ### Access
 
@@ -20,6 +20,7 @@
 - [On a slow link the MQTT node never sends data](mqtt-dies-on-slow-link.md)
 - [With 250,000 tags, the MQTT node has no memory to spare](mqtt-node-with-a-stream-passes-256-mb.md)
 - [MQTT devices get needless deaths in deploys and moves of seats](needless-deaths-of-mqtt-devices.md)
+- [A panel that connects just after another client's write has its start refused](new-panels-start-is-refused.md)
 - [A repeat is known for only 480 changes](repeat-is-forgotten-soon.md)
 - [Four stated targets are missed](stated-targets-are-missed.md)
 - [Subscriptions said good for seconds after outputs had ended](subscriptions-said-good-too-long.md)
@@ -47,6 +48,7 @@
 - [A primary that is cut from its adapters or stations pauses them for over three periods](cut-from-devices-passes-three-periods.md)
 - [A device with no watchdog of its own holds its outputs for good](device-without-a-watchdog-stays-on.md)
 - [Stock devices pause for up to three periods, where couplers pause for two](devices-pause-for-three-periods.md)
+- [A drain now and then trips a slow Modbus device](drain-trips-a-slow-device.md)
 - [Hosts that are stopped with no pause can lock a `stay_safe` device](hasty-stop-locks-a-device.md)
 - [A request that is held up lands after the next primary's](held-request-lands-after-a-newer-one.md)
 - [With `originator = "host"`, each change of primary trips the adapters](hosts-own-address-trips-adapters.md)
@@ -163,7 +165,7 @@
 
 - [A refusal just before the primary's death locks nothing](refusal-dies-with-the-primary.md)
 
-## Closed: 1117
+## Closed: 1121
 
 ### Access
 
@@ -431,6 +433,7 @@
 - [A slow deploy recorded a number that had been deleted](deleted-number-is-recorded-again.md)
 - [A deploy accepted a plant that did not work as described](deploy-accepts-what-does-not-work.md)
 - [A deploy gave a false count, failure or advice](deploy-answers-falsely.md)
+- [A deploy blames its program for an older fault](deploy-blames-its-program-for-an-old-fault.md)
 - [A deploy from an older folder brings back a line that a colleague deleted](deploy-brings-back-a-deleted-line.md)
 - [A deploy drops the latched pulses that wait for a slow task](deploy-drops-a-slow-tasks-pulses.md)
 - [`vplc coupler` just after a deploy said that the field was not running](deploy-drops-callers-of-a-field.md)
@@ -478,6 +481,7 @@
 - [KB34: whoever could write to a `revisions` folder chose the programs](kb34-revisions-folder-is-unsigned.md)
 - [A deploy could succeed with the old program alive](kb9-deploy-succeeds-with-old-program-alive.md)
 - [After a hold, `--keep-revisions 2` deleted what a rollback needs](keeping-two-revisions-breaks-the-rollback.md)
+- [A kept Stop press lands on a new button at its old bit](kept-stop-presses-a-new-button.md)
 - [A kept Stop press lands on another button after a deploy](kept-stop-presses-another-button.md)
 - [Two stopped deploys left a controller's last disk unmarked](last-disk-after-two-stopped-deploys.md)
 - [With its last disk lost and no etcd, a controller began afresh unasked](last-disk-without-etcd.md)
@@ -675,6 +679,7 @@
 - [Stock devices kept the watchdog from before a deploy](devices-keep-an-old-watchdog.md)
 - [A field that was told to let go misses the rollback](dismissed-field-misses-rollback.md)
 - [A drain waits for minutes after an adapter has paused](drain-waits-for-suspect-hosts.md)
+- [An early silence and a much later one keep a controller off its host](early-silence-bars-a-host.md)
 - [A reset that had failed was carried out later](failed-reset-carried-out-later.md)
 - [A failed request in a drain locks nothing](failure-in-a-drain-locks-nothing.md)
 - [A field never gets multicast again on a card that has come back](field-does-not-rejoin-multicast.md)
@@ -783,6 +788,7 @@
 - [A field that had missed a rollback switched off the right field's couplers](stale-new-field-dismisses-old-one.md)
 - [An old notice switched off a coupler that had come back](stale-notice-switches-off-coupler.md)
 - [Stalls of device threads in turn trip the devices](stalls-in-turn-trip-devices.md)
+- [A standby tells of reached adapters up to twice as late as it could](standby-answers-with-an-old-look.md)
 - [`protected`, though the standby gets no inputs from an adapter](standby-without-adapter-inputs.md)
 - [A standby's or tie-breaker's death lost latched pulses](standbys-death-loses-pulses.md)
 - [A `stay_safe` coupler needs no reset after a clean restart of a running plant](stay-safe-after-a-clean-restart.md)

@@ -17,7 +17,9 @@ st::CarryPlan plan_for_buttons(const std::string& old_layout, std::size_t old_by
 void KeptStops::note(const replica::Ledger& ledger) {
   Buttons buttons;
   // The count comes first, since the times of a damaged ledger may overflow.
-  if (ledger.presses.count != 0 && replica::keeps_a_stop(ledger)) {
+  const bool has_presses =
+      ledger.presses.count != 0 && ledger.presses.count <= replica::PressList::kRoom;
+  if (has_presses && replica::keeps_a_stop(ledger)) {
     buttons = {.edition = ledger.edition, .revision = ledger.revision};
     for (const replica::Press& press : ledger.presses.all()) {
       if (press.is_live_stop()) buttons.bits[buttons.count++] = press.button.bit;

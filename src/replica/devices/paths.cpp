@@ -287,6 +287,8 @@ void DevicePaths::on(const wire::Paths& message, bool has_copy) {
   const bool is_pressing = has_bit(message.suspects, message.seat);
   if (question_ && question_->ticket == message.ticket) {
     heed(message);
+    // Its own looks at the test get rarer, and the primary's outputs wait for this answer.
+    if (answer_.step == Step::so_far) answer_.devices |= reached();
     return answer();
   }
   question_ = message;
